@@ -63,6 +63,8 @@ public final class Simulation {
             Fault.ROTATE_AUTHORITY, Fault.ADD_TENANT);
     /** One seed in so many has real clients, which take longer: they must outlive their leases. */
     static final int CLIENT_SHARE = 10;
+    /** One seed with removals in so many begins with volumes of level 4. */
+    private static final int UPGRADED_SHARE = 4;
     /** One in so many of those has a {@link Takeover}. */
     private static final int TAKEOVER_SHARE = 7;
     /** Of each ten seeds, this one has a {@link Thief}. */
@@ -221,10 +223,15 @@ public final class Simulation {
             Clients clients = new Clients(world, operator);
             Archivist archivist = new Archivist(world, operator);
             Remover remover = new Remover(world, operator);
-            startWithArchive(world, operator, archivist);
+            boolean isUpgraded = seed % UPGRADED_SHARE == 0;
+            startWithArchive(world, operator, archivist, isUpgraded ? Build.FOURTH_LEVEL : Build.CURRENT.newestLevel());
             clients.addTenant();
             remover.start();
             world.scheduler.run(dice.nextLong(4 * SECOND));
+            if (isUpgraded) {
+                archivist.flushAll();
+                operator.raiseLevel();
+            }
             Purger purger = new Purger(world, operator);
             if (!dice.oneIn(4)) {
                 purger.start();
@@ -270,9 +277,13 @@ public final class Simulation {
     }
 
     private static void startWithArchive(World world, Operator operator, Archivist archivist) {
+        startWithArchive(world, operator, archivist, Build.CURRENT.newestLevel());
+    }
+
+    private static void startWithArchive(World world, Operator operator, Archivist archivist, int level) {
         world.localRetentionBytes = world.dice.among(1, 1, 4 << 10, 32 << 10, 0);
         world.machines().forEach(Machine::start);
-        operator.raiseLevel();
+        operator.raiseLevel(level);
         world.scheduler.runUntil(operator::isIdle, 60 * SECOND);
         archivist.setArchive();
     }

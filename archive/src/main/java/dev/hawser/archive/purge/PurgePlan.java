@@ -42,10 +42,10 @@ final class PurgePlan {
     private record Volume(Hash base, long first, List<ObjectId> originals, Set<ObjectId> covered) {}
 
     private final List<Volume> volumes = new ArrayList<>();
-    /** The names of the objects with the heads from before the sweep. */
-    final Set<String> oldHeads = new HashSet<>();
+    /** The names of the objects with the heads from before the sweep, and with the index of level 4. */
+    final Set<String> oldTables = new HashSet<>();
     /** Those of them that no finished purge has seen to be gone. */
-    final Set<String> newlyOldHeads = new HashSet<>();
+    final Set<String> newlyOldTables = new HashSet<>();
     private final Set<String> bases = new HashSet<>();
     /** Each attempt that was certified, and the number of its objects. */
     private final Map<Long, Integer> attempts = new HashMap<>();
@@ -53,6 +53,8 @@ final class PurgePlan {
     private final PageReader heads;
     /** By tenant, what the removals since the last finished purge may cover. */
     private final Map<Id128, Reach> reaches = new HashMap<>();
+    /** Without them nothing is called gone, and the index stays as it is. */
+    private final boolean hasRecords;
     private @Nullable Base swept;
     private @Nullable String lostBase;
     private boolean isIncomplete;
@@ -64,6 +66,7 @@ final class PurgePlan {
     PurgePlan(ShardObjects objects, PageReader heads, Base newest, long through, long done) {
         this.objects = objects;
         this.heads = heads;
+        hasRecords = newest.rulings().hasPurges();
         for (Base base = newest; base != null;) {
             Base before = before(base, through);
             long first = lostBase == null
@@ -73,9 +76,10 @@ final class PurgePlan {
             bases.add(objects.baseName(base.digest()));
             attempts.merge(base.attempt(), layout == null ? Integer.MAX_VALUE : layout.objects().size(), Math::max);
             if (swept != null) {
-                List<String> names = base.kept().stream().map(object -> objects.name(object.object())).toList();
-                oldHeads.addAll(names);
-                newlyOldHeads.addAll(base.end().index() >= done ? names : List.of());
+                List<String> names = base.outdatedBy(swept).stream().map(object -> objects.name(object.object()))
+                        .toList();
+                oldTables.addAll(names);
+                newlyOldTables.addAll(base.end().index() >= done ? names : List.of());
             } else if (base.end().index() == through && base.isSwept()) {
                 swept = base;
             }
@@ -113,10 +117,16 @@ final class PurgePlan {
         }
     }
 
-    /** Why it leaves out volumes that may hold removed events, or null. */
+    /** Why it leaves out objects that may hold something of removed events, or null. */
     @Nullable
     String damage() {
-        return isIncomplete ? lostBase : null;
+        if (isIncomplete) {
+            return lostBase;
+        }
+        return swept != null && hasRecords && swept.exactThrough() > 0
+                ? "its index still has the times at which removed events occurred; put back any object that"
+                        + " `archive verify` names, and run this again"
+                : null;
     }
 
     /** The base whose heads have no removed id. Null if no change is planned. */

@@ -146,7 +146,7 @@ public final class ShardPurge {
                 PurgeMarks.pointAt(objects, isRecorded ? later : swept);
             }
             // The heads go before the bodies, since no restore can then start from a base that lacks the removals.
-            List<String> deleted = Stream.concat(strayNames.stream(), plan.oldHeads.stream().sorted())
+            List<String> deleted = Stream.concat(strayNames.stream(), plan.oldTables.stream().sorted())
                     .filter(present::has)
                     .toList();
             deleted.forEach(name -> present.of(name).forEach(shredder::delete));
@@ -155,7 +155,7 @@ public final class ShardPurge {
             for (PurgePlan.Target target : plan.targets(original -> isUnsettled(original, present))) {
                 try {
                     rewrite(target, present, new ObjectPurge(objects, shredder,
-                            new VolumeContents(objects, objects.base(target.base()), target.first(), verifies),
+                            new VolumeContents(objects, objects.base(target.base()), target.first(), newest, verifies),
                             new ArchivedRemovals(Objects.requireNonNull(swept), heads), through, id,
                             requireNotOvertaken));
                 } catch (StoreException failure) {
@@ -197,7 +197,7 @@ public final class ShardPurge {
 
         /** Looks at the store afresh, and throws unless it can account for all that is there. */
         public PurgeRecord gone(Hash place) {
-            Set<String> deleted = new HashSet<>(plan.oldHeads);
+            Set<String> deleted = new HashSet<>(plan.oldTables);
             deleted.addAll(strayNames);
             editions.keySet().forEach(original -> deleted.add(objects.name(original)));
             Inventory.take(objects, shredder).all().forEach(copy -> {
@@ -209,7 +209,7 @@ public final class ShardPurge {
                 }
             });
             // Both listings may be short.
-            Stream.of(replaced, strayNames, plan.newlyOldHeads).flatMap(Collection::stream).sorted()
+            Stream.of(replaced, strayNames, plan.newlyOldTables).flatMap(Collection::stream).sorted()
                     .filter(name -> Inventory.gives(objects, name)).findFirst().ifPresent(name -> {
                         throw stillHas(name);
                     });

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,8 @@ public final class BaseBuilder {
     private boolean indexIsDone;
     private @Nullable TableUpdate heads;
     private @Nullable IdSweep sweep;
+    /** Null unless this sweep is the one that writes the index anew. */
+    private @Nullable EarlierRows earlier;
 
     private BaseBuilder(ShardObjects objects, @Nullable Base previous, StoredVolume volume, Recipe wanted,
             BiPredicate<Seal, Hash> verifies, boolean uploads, VolumeBuffer buffer) {
@@ -88,7 +91,7 @@ public final class BaseBuilder {
         if (index == null) {
             readSome();
         } else if (heads == null) {
-            indexIsDone = index.step();
+            indexIsDone = index.step() && (earlier == null || earlier.addNames());
             heads = indexIsDone ? beginHeads(previous == null ? List.of() : previous.heads()) : null;
         } else if (heads.step()) {
             return finish(index, heads.tables());
@@ -122,6 +125,11 @@ public final class BaseBuilder {
             throw StoreException.wrong(objects.name(volume.id()), "its log does not begin with a term");
         }
         scan = null;
+        if (previous != null && recipe.blurs(previous.exactThrough(), rows.rulings)) {
+            earlier = new EarlierRows(objects, previous, rows);
+            index = TableUpdate.ofAll(INDEX, previous.index(), rows.index(), rows.end.index(), pages, earlier::blurred);
+            return;
+        }
         TenantLayout before = previous == null ? null : previous.layout();
         index = update(INDEX, volume.isByTenant() ? IN_PARTS : AT_ONCE, previous == null ? List.of() : previous.index(),
                 before == null ? List.of() : before.merges(), rows.index());
@@ -129,13 +137,15 @@ public final class BaseBuilder {
 
     /** Returns null if it needs another step. */
     private @Nullable TableUpdate beginHeads(List<Table> before) {
-        if (!recipe.sweeps() || rows.rulings.lastRemoval() <= sweptBefore) {
+        if (earlier == null && (!recipe.sweeps() || rows.rulings.lastRemoval() <= sweptBefore)) {
             return update(HEADS, AT_ONCE, before, List.of(), rows.heads());
         } else if (sweep == null) {
             sweep = new IdSweep(pages.reader(), before, rows.heads(), rows.rulings, sweptBefore);
         }
+        UnaryOperator<Row> clean = sweep::clean;
         return sweep.step()
-                ? TableUpdate.ofAll(HEADS, before, rows.heads(), rows.end.index(), pages, sweep::clean)
+                ? TableUpdate.ofAll(HEADS, before, rows.heads(), rows.end.index(), pages,
+                        earlier == null ? clean : clean.andThen(earlier::blurred)::apply)
                 : null;
     }
 
@@ -149,12 +159,16 @@ public final class BaseBuilder {
     private Base finish(TableUpdate updated, List<Table> headTables) {
         Base.Totals before = previous == null ? Base.Totals.NONE : previous.totals();
         long bytes = volume.bytes() + pages.written().stream().mapToLong(PageRef::length).sum();
+        long exactThrough = previous == null || earlier != null || !recipe.isOfFifthLevel()
+                ? 0
+                : previous.exactThrough();
+        long blurredAt = earlier != null ? rows.end.index() : previous == null ? 0 : previous.blurredAt();
         TenantLayout layout = !volume.isByTenant()
                 ? null
                 : new TenantLayout(previous == null ? 0 : previous.logOrderThrough(),
                         Stream.concat(volume.objects().stream(), pages.written().stream()).toList(), volume.owners(),
                         updated.longMerges(), sweep == null ? sweptBefore : rows.end.index(), recipe.isOfFifthLevel(),
-                        recipe.unmergedThrough());
+                        recipe.unmergedThrough(), exactThrough, blurredAt);
         Base base = new Base(objects.shard(), previous == null ? Hash.ZERO : previous.digest(), volume.attempt(),
                 volume.bytes(), rows.end, Objects.requireNonNull(rows.tip), Objects.requireNonNull(rows.control),
                 new Base.Totals(before.volumes() + 1, before.events() + rows.events, before.bytes() + bytes,

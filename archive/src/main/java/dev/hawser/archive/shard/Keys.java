@@ -98,6 +98,10 @@ final class Keys {
         return key[0] == HEAD;
     }
 
+    static boolean isTenantRow(byte[] key) {
+        return key[0] == SPAN || key[0] == TENANT;
+    }
+
     /** Of the stream's key. */
     static long highHalfOf(byte[] headKey) {
         return ByteBuffer.wrap(headKey).getLong(1);

@@ -25,15 +25,15 @@ final class PurgedVolume {
             BiPredicate<Seal, Hash> verifies) {
         PageReader pages = new PageReader(objects.shard(), objects, PageReader.cacheForScans(4));
         Coverage removals = new ArchivedRemovals(newest, pages);
-        VolumeContents contents = new VolumeContents(objects, base, first, verifies);
+        VolumeContents contents = new VolumeContents(objects, base, first, newest, verifies);
         List<Runnable> checks = new ArrayList<>();
         contents.originals().forEach(object -> checks.add(() -> contents.require(object, removals)));
         TenantLayout layout = base.layout();
         if (layout == null) {
             checks.add(() -> Tables.scan(pages, base.index().getLast(), new byte[0]).forEachRemaining(_ -> {}));
         } else {
-            List<PageRef> deleted = base.end().index() < newest.sweptThrough() ? base.kept() : List.of();
-            layout.objects().stream().skip(1L + layout.owners().size()).filter(object -> !deleted.contains(object))
+            List<PageRef> deleted = base.outdatedBy(newest);
+            layout.tables().stream().filter(object -> !deleted.contains(object))
                     .forEach(object -> checks.add(() -> objects.page(object)));
         }
         return checks;

@@ -33,7 +33,7 @@ record TenantRow(long firstIndex, long lastIndex, Usage usage, long leastMillis,
                 Math.max(greatestMillis, other.greatestMillis));
     }
 
-    /** No purge rewrites the index, so a row says only whether its events occurred at their append, within a day of it, or further off. */
+    /** Rows outlive a purge, so one says only whether its events occurred at this time, within a day of it, or further off. */
     TenantRow blurredAround(long appendedMillis) {
         return new TenantRow(firstIndex, lastIndex, usage,
                 leastMillis >= appendedMillis

@@ -53,13 +53,20 @@ public final class VolumeContents {
     private final BiPredicate<Seal, Hash> verifies;
     private final Map<ObjectId, List<Expected>> byObject = new LinkedHashMap<>();
 
-    /** Reads the volume's chain from the store. {@code first} is its first entry. */
-    public VolumeContents(ShardObjects objects, Base base, long first, BiPredicate<Seal, Hash> verifies) {
+    /**
+     * Reads the volume's chain from the store.
+     *
+     * @param first its first entry
+     * @param later this base or a later one, whose index serves if a purge may have deleted its own
+     */
+    public VolumeContents(ShardObjects objects, Base base, long first, Base later, BiPredicate<Seal, Hash> verifies) {
         this.objects = objects;
         this.verifies = verifies;
         byTenant = base.isByTenant();
         PageReader pages = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
-        (byTenant ? byTenant(base, pages) : inLogOrder(base, first, pages))
+        (byTenant
+                ? byTenant(base, base.end().index() < later.blurredAt() ? later : base, pages)
+                : inLogOrder(base, first, pages))
                 .forEach(page -> byObject.computeIfAbsent(page.place.object(), _ -> new ArrayList<>()).add(page));
     }
 
@@ -72,8 +79,8 @@ public final class VolumeContents {
         return links;
     }
 
-    private List<Expected> byTenant(Base base, PageReader pages) {
-        List<Expected> expected = new IndexTables(base.index(), pages).pagesOfVolume(base.end().index())
+    private List<Expected> byTenant(Base base, Base indexed, PageReader pages) {
+        List<Expected> expected = new IndexTables(indexed.index(), pages).pagesOfVolume(base.end().index())
                 .map(row -> new Expected(row.page(), new ArrayList<>())).toList();
         for (ChainPage.Link link : links(objects, base)) {
             if (link.seal() != null && !verifies.test(link.seal(), link.position().hash())) {

@@ -87,7 +87,7 @@ final class RemovingShard {
 
     private void commit(Ruling ruling) {
         Volume volume = Volume.empty(true, new VolumeBuffer());
-        volume.add(shard.batch(List.of(new RulingEntry(ruling, 1, 1, List.of()))));
+        volume.add(shard.batch(List.of(new RulingEntry(ruling, shard.base.totals().timeMillis(), 1, List.of()))));
         shard.archive(volume);
     }
 
@@ -100,7 +100,7 @@ final class RemovingShard {
         ShardPurge purge = new ShardPurge(new ShardObjects(store, CLUSTER, SHARD), shredder);
         Base swept = BaseBuilder.writing(shard.objects, shard.base,
                 shard.volume(true, 0, () -> null).upload(shard.objects, shard.random.nextLong()),
-                new Recipe(true, true), (_, _) -> true, new VolumeBuffer()).build();
+                new Recipe(true, shard.recipe.isOfFifthLevel()), (_, _) -> true, new VolumeBuffer()).build();
         shard.base = swept;
         return drops -> {
             ShardPurge.Planned plan = purge.plan(swept, swept.sweptThrough());

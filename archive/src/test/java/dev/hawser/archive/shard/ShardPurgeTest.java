@@ -100,16 +100,18 @@ class ShardPurgeTest {
         }
     }
 
-    @Test
-    void itCanBeStoppedBeforeAnyChange() {
-        forEachChange(_ -> {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itCanBeStoppedBeforeAnyChange(boolean isUpgraded) {
+        forEachChange(isUpgraded, _ -> {
             throw new StoreException(StoreException.Kind.UNAVAILABLE, "stopped");
         });
     }
 
-    @Test
-    void anotherThatKnowsMoreCanOvertakeItBeforeAnyChange() {
-        forEachChange(other -> {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherThatKnowsMoreCanOvertakeItBeforeAnyChange(boolean isUpgraded) {
+        forEachChange(isUpgraded, other -> {
             other.erase(0, "s4");
             other.purge();
             other.assertPurged();
@@ -152,7 +154,8 @@ class ShardPurgeTest {
         ObjectId edition = shard.objects.editions(new ObjectId(base.attempt(), 1)).getFirst();
         SortedMap<Integer, byte[]> forged = new TreeMap<>();
         new VolumeContents(
-                shard.objects, base, ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), (_, _) -> true)
+                shard.objects, base, ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), shard.base,
+                (_, _) -> true)
                 .read(edition, expired).forEach(page -> forged.put(page.offset(),
                         new PurgedPage(page.content().entries().stream()
                                 .map(entry -> entry.index() == last.index() ? swapped : entry).toList(), null)
@@ -170,11 +173,12 @@ class ShardPurgeTest {
         }
     }
 
-    private static void forEachChange(Consumer<RemovingShard> interruption) {
+    private static void forEachChange(boolean isUpgraded, Consumer<RemovingShard> interruption) {
         for (int step = 0;; step++) {
-            RemovingShard each = new RemovingShard();
+            RemovingShard each = new RemovingShard(!isUpgraded);
             each.erase(1, "s5");
             each.purge();
+            each.shard.recipe = new Recipe(false, true);
             each.removeOfEachScope();
             AtomicInteger left = new AtomicInteger(step);
             try {
@@ -246,7 +250,7 @@ class ShardPurgeTest {
         Base base = ArchiveAudit.before(shard.objects, shard.base);
         base = byTenant ? base : ArchiveAudit.before(shard.objects, base);
         VolumeContents contents = new VolumeContents(shard.objects, base,
-                ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), (_, _) -> true);
+                ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), base, (_, _) -> true);
         ObjectId original = contents.originals().getFirst();
         long victim = base.end().index();
         SortedMap<Integer, byte[]> forged = new TreeMap<>();

@@ -1,7 +1,6 @@
 package dev.hawser.archive.shard;
 
 import static dev.hawser.archive.shard.SampleShard.tenant;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -26,7 +25,6 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
-import dev.hawser.testkit.KnownBug;
 import dev.hawser.wire.WireWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,7 +35,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -148,10 +145,8 @@ class TenantVolumesTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void noRowGivesAwayWhenAnEventOccurred(boolean isOfFifthLevel) {
-        shard.recipe = new Recipe(false, isOfFifthLevel);
+    @Test
+    void noRowGivesAwayWhenAnEventOccurred() {
         long born = Instant.parse("1984-03-07T05:43:21.987Z").toEpochMilli();
         long appended = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
         shard.archive(shard.volume(true, 1, () -> new EventBatch(1, appended,
@@ -159,12 +154,7 @@ class TenantVolumesTest {
                         List.of(Event.binary("e", "", new byte[1]).withOccurredAt(Instant.ofEpochMilli(born)))))));
         LongUnaryOperator until = last -> shard.log().skipTo(shard.pages(), new Sought(tenant(0), 0, last), 1);
         assertTrue(until.applyAsLong(born) <= shard.entries.size());
-        Executable same = () -> assertEquals(until.applyAsLong(born), until.applyAsLong(born - 1), "it shows");
-        if (isOfFifthLevel) {
-            assertDoesNotThrow(same);
-        } else {
-            KnownBug.shows("it shows", same);
-        }
+        assertEquals(until.applyAsLong(born), until.applyAsLong(born - 1));
     }
 
     @Test

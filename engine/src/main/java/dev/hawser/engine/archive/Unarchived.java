@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.shard.Recipe;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.quorum.ArchiveStatement;
@@ -18,7 +19,8 @@ final class Unarchived {
                 return index <= look.through();
             }
             return published != null && published.end().index() > index && (depth == Archiver.Depth.VOLUME
-                    || published.sweptThrough() >= Math.min(index, published.rulings().lastRemoval()));
+                    || (published.sweptThrough() >= Math.min(index, published.rulings().lastRemoval())
+                            && !Recipe.awaitsBlur(published)));
         }
     }
 

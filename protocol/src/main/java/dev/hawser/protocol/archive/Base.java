@@ -83,6 +83,24 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         return sweptThrough() == end.index();
     }
 
+    /** The last entry of level 4 if the tables still have that level's rows, with the times at which events occurred. Otherwise 0. */
+    public long exactThrough() {
+        return layout == null ? 0 : layout.isOfFifthLevel() ? layout.exactThrough() : end.index();
+    }
+
+    /** The end of the swept base that wrote the index anew without those, or 0. A purge deletes the tables from before it. */
+    public long blurredAt() {
+        return layout == null ? 0 : layout.blurredAt();
+    }
+
+    /** Those of its objects that a purge deletes if it goes by a later base. */
+    public List<PageRef> outdatedBy(Base later) {
+        if (layout != null && end.index() < later.blurredAt()) {
+            return Stream.concat(kept().stream(), layout.tables().stream()).distinct().toList();
+        }
+        return end.index() < later.sweptThrough() ? kept() : List.of();
+    }
+
     /** The history that its last entry was made in. */
     public RecoveryRecord history() {
         return ((ControlEntry) control.body()).history();

@@ -4,6 +4,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * What a {@link Base} adds from level 4, where volumes are laid out by tenant.
@@ -16,19 +17,27 @@ import java.util.List;
  * @param sweptThrough as {@link Base#sweptThrough()}
  * @param isOfFifthLevel whether its rows name the streams that its volume erases, and keep no event's own time
  * @param unmergedThrough this base merged no table of the index that ends by this entry. It is 0 before level 5.
+ * @param exactThrough as {@link Base#exactThrough()}, but 0 before level 5
+ * @param blurredAt as {@link Base#blurredAt()}
  */
 public record TenantLayout(long after, List<PageRef> objects, List<Id128> owners, List<LongMerge> merges,
-        long sweptThrough, boolean isOfFifthLevel, long unmergedThrough) {
+        long sweptThrough, boolean isOfFifthLevel, long unmergedThrough, long exactThrough, long blurredAt) {
+    /** Those of its objects that have tables. */
+    public List<PageRef> tables() {
+        return objects.subList(1 + owners.size(), objects.size());
+    }
+
     WireWriter write(WireWriter out) {
         out.number(after).list(objects, PageRef::write).list(owners, Id128::write).list(merges,
                 LongMerge::write).number(sweptThrough);
-        return isOfFifthLevel ? out.number(unmergedThrough) : out;
+        return isOfFifthLevel ? out.number(unmergedThrough).number(exactThrough).number(blurredAt) : out;
     }
 
     static TenantLayout read(WireReader in, boolean isOfFifthLevel) {
+        LongSupplier added = () -> isOfFifthLevel ? in.number() : 0;
         TenantLayout layout = new TenantLayout(in.number(), in.list(Integer.MAX_VALUE, PageRef::read),
                 in.list(Integer.MAX_VALUE, Id128::read), in.list(Integer.MAX_VALUE, LongMerge::read), in.number(),
-                isOfFifthLevel, isOfFifthLevel ? in.number() : 0);
+                isOfFifthLevel, added.getAsLong(), added.getAsLong(), added.getAsLong());
         WireReader.require(layout.objects.size() > layout.owners.size(), "a base lists too few objects");
         return layout;
     }

@@ -6,15 +6,20 @@ import static dev.hawser.sim.scenarios.WipesTest.objects;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.archive.Archiver;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +65,29 @@ class DamageAfterPurgeTest {
             IntStream.range(0, 8).forEach(_ -> archiveOneMore(s));
             assertArrayEquals(skipping.toBytes(), Archiving.objects(s).get(name));
             assertEquals(0, flush(s, Archiver.Depth.VOLUME).layout().unmergedThrough());
+        });
+    }
+
+    @Test
+    void aLostTableOfLevelFourKeepsRemovalsFromBeingGoneUntilItIsBack() {
+        Archiving.playKeeping(Build.FOURTH_LEVEL, (s, archivist) -> {
+            WipesTest.markAndArchive(s, archivist);
+            new Removing(s).erase(Stage.STREAM);
+            assertNotNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            s.operator.raiseLevel();
+            s.recover();
+            // The command reads it, and so do the nodes before they trim, but no merge can.
+            AtomicBoolean isLost = new AtomicBoolean();
+            Base newest = flush(s, Archiver.Depth.VOLUME);
+            String table = objects(s).name(newest.index().getFirst().root().object());
+            s.world.archive.hide(name -> isLost.get() && name.equals(table));
+            String trouble = PurgeRecordsTest.purge(s, (_, step) -> isLost.set(step.contains("SWEPT")));
+            assertTrue(String.valueOf(trouble).contains("its index still has the times"), trouble);
+
+            s.world.archive.heal();
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            assertEquals(0, flush(s, Archiver.Depth.VOLUME).exactThrough());
+            assertFalse(Archiving.objects(s).containsKey(table));
         });
     }
 

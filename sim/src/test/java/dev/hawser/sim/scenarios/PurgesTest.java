@@ -83,7 +83,7 @@ class PurgesTest {
             ObjectId edition = objects(s).editions(new ObjectId(base.attempt(), 1)).getFirst();
             Coverage all = (_, _, _) -> Remains.DIGESTS;
             NavigableMap<Integer, byte[]> forged = new TreeMap<>();
-            new VolumeContents(objects(s), base, 1, (_, _) -> true).read(edition, all)
+            new VolumeContents(objects(s), base, 1, base, (_, _) -> true).read(edition, all)
                     .forEach(page -> forged.put(page.offset(), page.content().stripped(all)));
             Archiving.objects(s).remove(objects(s).name(edition));
             objects(s).store().put(objects(s).name(edition), Edition.of(forged));
