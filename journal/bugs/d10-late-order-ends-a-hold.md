@@ -9,5 +9,10 @@
 - **Rejected.** Signing again in every case: a node signs for its HTTPS caller, who may have left. A new id for each `hold add`: it mends only holds.
 - **Tests.** `LateOrdersTest`, `LateCommandsTest`.
 - **Cost.** One more round trip for each order. Of two different orders about one thing at once, one is refused.
-- **Left.** Orders below level 5 are never voided. An earlier release's command names no entry, and a second model tester ended a hold with it. So its orders about rules and freezes
-  are judged by their dates, which works only while its clock agrees with the cluster's.
+- **An earlier release's command** names no entry, and a second model tester ended a hold with it. Judging its orders by their dates worked only with a right clock, and is gone.
+  That command already signs an order again, with the directory's time, when it hears that it has expired. So at level 5 its first try is always refused so, and the renewal
+  counts as made at that refusal (`LateOrders`). An interrupted command renews nothing. The cost is a line in `audit` that wrongly blames the clocks.
+- **`hold release`** gave no order if it saw no hold, so it could not call off a `hold add`. It now releases a hold that cannot exist.
+- **Left: below level 5, and no fix exists there.** The way back needs every node to apply a log as `66bfdd3c` does, and that release applies a late release. So only the leader could stop one,
+  by not appending it. But the leader may run `66bfdd3c`, and a new one sees only the order's bytes. Those of a late order from a fast clock equal those of a timely one from a right clock.
+  `cluster upgrade` ends this.

@@ -4,7 +4,6 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.accounts.Authenticator;
 import dev.hawser.directory.accounts.Grant;
-import dev.hawser.directory.accounts.NarrowTenants;
 import dev.hawser.directory.accounts.RuleBook;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.CommandRefusedException;
@@ -47,11 +46,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,13 +72,10 @@ public final class Directory implements Membership {
     private final AtomicLongArray changedAt;
     private final MembershipProofs membershipProofs = new MembershipProofs();
     private final Prover prover;
-    /** Of each entry applied, by index. */
-    private final Positions positions = new Positions();
+    private final AppliedEntries applied;
     /** The index of the last entry that had records. */
     private long recordsAt;
     private boolean baseIsDue;
-    private volatile LogPosition position;
-    private volatile LogPosition pinned;
     private volatile Reply.@Nullable Routes routes;
 
     public Directory(Genesis genesis) {
@@ -92,9 +86,7 @@ public final class Directory implements Membership {
         this.build = build;
         this.genesis = genesis;
         stateMachine = new DirectoryStateMachine(genesis, build, entry -> hasApplied(Shards.DIRECTORY, entry));
-        position = LogPosition.origin(genesis.cluster(), Shards.DIRECTORY);
-        positions.add(position);
-        pinned = position;
+        applied = new AppliedEntries(LogPosition.origin(genesis.cluster(), Shards.DIRECTORY));
         proofs = new Proofs(this);
         prover = new Prover(this, stateMachine);
         changedAt = new AtomicLongArray(genesis.shardCount() + 1);
@@ -125,11 +117,7 @@ public final class Directory implements Membership {
 
     private void load(WireReader in) {
         WireReader.require(Hash.read(in).equals(cluster()), "it is another cluster's");
-        for (int left = in.smallNumber(); left > 0; left--) {
-            position = LogPosition.read(in);
-            positions.add(position);
-        }
-        WireReader.require(!hasReachedPin() || pinned.equals(position(pinned.index())), "it is of another history");
+        applied.load(in);
         recordsAt = version();
         IntStream.range(0, changedAt.length()).forEach(shard -> changedAt.set(shard, in.number()));
         membershipProofs.load(in);
@@ -146,14 +134,11 @@ public final class Directory implements Membership {
     }
 
     DirectoryBase base() {
-        long last = version();
         long[] changes = IntStream.range(0, changedAt.length()).mapToLong(changedAt::get).toArray();
-        Consumer<WireWriter> own = out -> {
-            cluster().write(out).number(last);
-            LongStream.rangeClosed(1, last).forEach(index -> positions.get((int) index).write(out));
-            Arrays.stream(changes).forEach(out::number);
-        };
-        return new DirectoryBase(position, own.andThen(membershipProofs.capture()).andThen(stateMachine.capture()));
+        return new DirectoryBase(position(),
+                Stream.<Consumer<WireWriter>>of(cluster()::write, applied.capture(),
+                        out -> Arrays.stream(changes).forEach(out::number), membershipProofs.capture(),
+                        stateMachine.capture()).reduce(Consumer::andThen).orElseThrow());
     }
 
     /**
@@ -170,9 +155,7 @@ public final class Directory implements Membership {
 
     /** Whether the delta's entries are consecutive, and have all been applied. */
     public boolean holds(Delta delta) {
-        long first = delta.entries().getFirst().index();
-        return IntStream.range(0, delta.entries().size())
-                .allMatch(at -> first > 0 && delta.entries().get(at).position().equals(position(first + at)));
+        return applied.holds(delta.entries());
     }
 
     /**
@@ -182,7 +165,7 @@ public final class Directory implements Membership {
      */
     public Applied apply(Delta delta) {
         List<Entry> entries = delta.entries();
-        long next = position.index() + 1;
+        long next = version() + 1;
         if (entries.getLast().index() < next || entries.getFirst().index() > next) {
             return new Applied(null, false, Set.of());
         }
@@ -201,14 +184,13 @@ public final class Directory implements Membership {
             } else if (entry.body() instanceof ControlEntry control && !control.history().equals(RecoveryRecord.NONE)) {
                 // Clients may know that a signer of the last certificate was removed, by an order that the recovery gave up.
                 stateMachine.heads.awaitCertificate(entry.index());
-                if (position.term() < control.history().firstBallot().term()) {
+                if (position().term() < control.history().firstBallot().term()) {
                     stateMachine.lostOrdersBefore(entry.index());
                 }
             }
             baseIsDue = entry.body() instanceof EventBatch && DirectoryBase.isDue(recordsAt, entry.index());
             recordsAt = entry.body() instanceof EventBatch ? entry.index() : recordsAt;
-            positions.add(entry.position());
-            position = entry.position();
+            applied.add(entry.position());
         }
         Set<Integer> changed = topology().shardsChangedSince(before);
         changed.forEach(shard -> changedAt.set(Shards.ordinal(shard), version()));
@@ -221,20 +203,8 @@ public final class Directory implements Membership {
     }
 
     private @Nullable Rejection check(List<Entry> entries, Checkpoint checkpoint) {
-        LogPosition last = position;
-        for (Entry entry : entries) {
-            if (entry.shard() != Shards.DIRECTORY) {
-                return Rejection.WRONG_SHARD;
-            }
-            if (!entry.follows(last) || (entry.index() == pinned.index() && !entry.position().equals(pinned))) {
-                return Rejection.BROKEN_CHAIN;
-            }
-            last = entry.position();
-        }
-        if (checkpoint.body().shard() != Shards.DIRECTORY) {
-            return Rejection.WRONG_SHARD;
-        }
-        return checkpoint.body().position().equals(last) ? proofs.check(checkpoint) : Rejection.BROKEN_CHAIN;
+        Rejection broken = applied.check(entries, checkpoint.body());
+        return broken == null ? proofs.check(checkpoint) : broken;
     }
 
     /** Whether the record is valid and would change the directory. The directory's leader appends only those. */
@@ -293,11 +263,9 @@ public final class Directory implements Membership {
         return formerArchive() != null;
     }
 
-    /** The id of the order that last named the archive's place, or null. An order's summary has the same words in every release. */
+    /** The id of the order that last named the archive's place, or null. */
     public @Nullable Id128 archiveOrder() {
-        return audit().reversed().stream()
-                .filter(order -> order.refusal() == null && order.summary().contains("set the archive to "))
-                .findFirst().map(Outcome::order).orElse(null);
+        return stateMachine.archivePlace().orderIn(audit());
     }
 
     /** The place that the archive has left, while it {@linkplain #isArchiveMoving is moving}. */
@@ -336,12 +304,12 @@ public final class Directory implements Membership {
 
     /** Of the last entry applied. */
     public LogPosition position() {
-        return position;
+        return applied.last();
     }
 
     /** Of an entry that has been applied, or null. Equal versions do not make two copies the same; equal positions do. */
     public @Nullable LogPosition position(long index) {
-        return index > version() ? null : positions.get((int) index);
+        return applied.at(index);
     }
 
     /**
@@ -349,17 +317,16 @@ public final class Directory implements Membership {
      * to reach. Keys that were retired by then can prove anything to a copy that is short of it.
      */
     public void pin(LogPosition known) {
-        pinned = known;
+        applied.pin(known);
     }
 
     /** At first the origin. */
     public LogPosition pinned() {
-        return pinned;
+        return applied.pinned();
     }
 
     public boolean hasReachedPin() {
-        // In this order, since the pin may move up behind the copy.
-        return pinned.index() <= version();
+        return applied.hasReachedPin();
     }
 
     public Topology topology() {
@@ -439,13 +406,7 @@ public final class Directory implements Membership {
 
     /** The peer address of each node that this one keeps a link to. Symmetric among the nodes that are known. */
     public Map<Integer, String> peersOf(int node) {
-        Topology now = topology();
-        Map<Integer, String> peers = new TreeMap<>();
-        if (!now.hasNode(node) || !now.node(node).removed()) {
-            Stream.concat(now.shardPeers(node).stream(), Overlay.neighbours(now, node).stream())
-                    .forEach(peer -> peers.put(peer, now.node(peer).spec().peer()));
-        }
-        return peers;
+        return Overlay.peersOf(topology(), node);
     }
 
     /** The newest key ordered for the node, which it should take up if it is newer than the one in use. */
@@ -515,7 +476,7 @@ public final class Directory implements Membership {
 
     @Override
     public long version() {
-        return position.index();
+        return applied.last().index();
     }
 
     @Override
@@ -578,19 +539,7 @@ public final class Directory implements Membership {
         if (shard == Shards.DIRECTORY || tenantId.equals(Id128.ZERO)) {
             return shard == Shards.DIRECTORY && tenantId.equals(Id128.ZERO);
         }
-        NarrowTenants narrow = stateMachine.accounts.narrow;
-        if (narrow.contains(shard, tenantId, name)) {
-            return true;
-        }
-        Tenant tenant = tenant(name);
-        if (tenant == null) {
-            return true;
-        }
-        boolean belongs = tenant.id().equals(tenantId) && tenant.shards().shardOf(stream) == shard;
-        if (belongs && tenant.shards().width() == 1) {
-            narrow.add(shard, tenantId, name);
-        }
-        return belongs;
+        return stateMachine.accounts.belongs(shard, tenantId, name, stream);
     }
 
     @Override

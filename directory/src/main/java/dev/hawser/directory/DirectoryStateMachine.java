@@ -30,7 +30,6 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
-import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -58,7 +57,7 @@ final class DirectoryStateMachine {
     final Outcomes outcomes = new Outcomes();
     final Grants grants = new Grants();
     final RuleBook rules = new RuleBook();
-    private final LatestOrders latest = new LatestOrders();
+    private final LateOrders late;
     final Heads heads;
     final RetirementLog retirements = new RetirementLog();
     private final Provisioners provisioners;
@@ -66,7 +65,6 @@ final class DirectoryStateMachine {
     final FoundedShards founded = new FoundedShards();
     private final Hash cluster;
     private final Build build;
-    private final Predicate<LogPosition> isApplied;
     private volatile Topology topology;
     /** The oldest authority that has not ended its own orders. */
     private volatile int orderFloor;
@@ -77,11 +75,11 @@ final class DirectoryStateMachine {
     private volatile Eras eras = Eras.NONE;
     /** Of the entry that is being applied. */
     private long term;
-    /** Dates are judged by it. A cluster may first start long after its founding, whose orders share an entry with the rise in level. */
+    /** Dates are judged by it. */
     private int levelBeforeEntry;
 
     DirectoryStateMachine(Genesis genesis, Build build, Predicate<LogPosition> isApplied) {
-        this.isApplied = isApplied;
+        late = new LateOrders(outcomes, isApplied);
         this.build = build;
         accounts = new Accounts(genesis);
         cluster = genesis.cluster();
@@ -132,7 +130,7 @@ final class DirectoryStateMachine {
                 accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
                 heads.capture(), level >= Build.FOURTH_LEVEL ? rules.capture() : _ -> {},
                 level >= Build.FIFTH_LEVEL
-                        ? latest.capture().andThen(rules.releases.capture()).andThen(founded.capture())
+                        ? late.latest.capture().andThen(rules.releases.capture()).andThen(founded.capture())
                         : _ -> {})
                 .reduce(Consumer::andThen)
                 .orElseThrow();
@@ -163,7 +161,7 @@ final class DirectoryStateMachine {
             rules.load(in);
         }
         if (level >= Build.FIFTH_LEVEL) {
-            latest.load(in);
+            late.latest.load(in);
             rules.releases.load(in);
             founded.load(in);
         }
@@ -215,20 +213,7 @@ final class DirectoryStateMachine {
         if (record instanceof DirectoryRecord.Ordered || record instanceof DirectoryRecord.NamedOrder) {
             OpenedOrder order = openIfNew(record);
             if (order != null) {
-                SignedCommand command = order.command();
-                boolean expired = isOutOfTime(order, timeMillis);
-                Id128 notice = Notices.idOf(command.id());
-                boolean announces = !expired && Notices.isNeededFor(command) && outcomes.get(notice) == null
-                        && latest.objection(command, isApplied) == null;
-                // A provisioner does not get to date its own orders.
-                boolean undated = command.timeMillis() == 0 && levelBeforeEntry >= Build.FIFTH_LEVEL;
-                outcomes.add(new Outcome(announces ? notice : command.id(), index, order.actor(level),
-                        order.byProvisioner() || expired || undated ? timeMillis : command.timeMillis(),
-                        order.authority(),
-                        command.summary(), accounts.nextShard(),
-                        expired
-                                ? Outcome.EXPIRED
-                                : announces ? Notices.PENDING : unlessOvertaken(order, proofs, index)));
+                apply(order, proofs, index, timeMillis);
             }
         } else if (record instanceof DirectoryRecord.Certified(HeadCertificate signed)) {
             if (wants(record, proofs, index - 1)) {
@@ -253,30 +238,32 @@ final class DirectoryStateMachine {
         }
     }
 
-    private boolean isOutOfTime(OpenedOrder order, long entryMillis) {
+    private void apply(OpenedOrder order, Proofs proofs, long index, long entryMillis) {
         SignedCommand command = order.command();
-        boolean wouldLast = command.isPostdated(entryMillis) || (order.byProvisioner() && command.timeMillis() == 0);
-        return (levelBeforeEntry >= Build.THIRD_LEVEL && command.hasExpired(entryMillis))
-                || (levelBeforeEntry >= Build.FIFTH_LEVEL && wouldLast);
-    }
-
-    private @Nullable String unlessOvertaken(OpenedOrder order, Proofs proofs, long index) {
-        String refusal = latest.objection(order.command(), isApplied);
-        if (refusal == null) {
-            refusal = carryOut(order, proofs, index);
-            // A provisioner's refused order may name a tenant that is out of its reach.
-            if (level >= Build.FIFTH_LEVEL && (refusal == null || !order.byProvisioner())) {
-                latest.add(order.command(), index, refusal == null);
-            }
+        String objection = late.objection(order, levelBeforeEntry, entryMillis);
+        // A provisioner does not get to date its own orders.
+        boolean takesEntrysDate = order.byProvisioner() || Outcome.EXPIRED.equals(objection)
+                || (command.timeMillis() == 0 && levelBeforeEntry >= Build.FIFTH_LEVEL);
+        String actor = order.actor(level);
+        int firstShard = accounts.nextShard();
+        if (order.byProvisioner() && (objection == null || level >= Build.FIFTH_LEVEL)) {
+            provisioners.charge(Objects.requireNonNull(order.credential()), order.bodyBytes());
         }
-        return refusal;
+        String refusal = objection == null ? carryOut(order, proofs, index) : objection;
+        // A provisioner's refused order may name a tenant that is out of its reach.
+        if (objection == null && level >= Build.FIFTH_LEVEL && (refusal == null || !order.byProvisioner())) {
+            late.latest.add(command, index, refusal == null);
+        }
+        outcomes.add(new Outcome(Notices.PENDING.equals(objection) ? Notices.idOf(command.id()) : command.id(), index,
+                actor, takesEntrysDate ? entryMillis : command.timeMillis(), order.authority(), command.summary(),
+                firstShard, refusal));
     }
 
     /** A recovery or a restore at this index may have lost orders. */
     void lostOrdersBefore(long index) {
         rules.pauseExpiry(level >= Build.FIFTH_LEVEL);
         if (level >= Build.FIFTH_LEVEL) {
-            latest.voidAllBefore(index);
+            late.latest.voidAllBefore(index);
         }
     }
 
@@ -350,9 +337,6 @@ final class DirectoryStateMachine {
     private @Nullable String carryOut(OpenedOrder order, Proofs proofs, long index) {
         SignedCommand command = order.command();
         int authority = order.authority();
-        if (order.byProvisioner()) {
-            provisioners.charge(Objects.requireNonNull(order.credential()), order.bodyBytes());
-        }
         Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
         TopologyEdit placed = new TopologyEdit(topology, index, level >= Build.THIRD_LEVEL);
         RuleBook.Edit ruled = rules.new Edit(accounted, order.actor(level),
@@ -397,7 +381,7 @@ final class DirectoryStateMachine {
                     case Change.RaiseLevel c -> raise(c, command, proofs);
                     case Change.SetArchive c -> {
                         if (level >= Build.FIFTH_LEVEL) {
-                            placeAfter = placeAfter.after(archiveAfter, c.location(), index,
+                            placeAfter = placeAfter.after(archiveAfter, c.location(), command.id(), index,
                                     command.changes().stream().anyMatch(Change.BeginEra.class::isInstance));
                         }
                         archiveAfter = c.location();

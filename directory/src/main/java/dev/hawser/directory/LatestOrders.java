@@ -5,7 +5,6 @@ import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
-import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.LinkedHashMap;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +35,7 @@ public final class LatestOrders {
     }
 
     /** @param change a digest of what was applied, or zero for a refusal */
-    private record Latest(long index, long timeMillis, Id128 change) {}
+    private record Latest(long index, Id128 change) {}
 
     /** Oldest first. */
     private final LinkedHashMap<String, Latest> bySubject = new LinkedHashMap<>();
@@ -84,33 +82,19 @@ public final class LatestOrders {
         }, rules);
     }
 
-    /** Why the order is void, or null. {@code isApplied} tells whether an entry is of this history. */
+    /** Why an order is void whose signer had seen the entry at an index, or null. */
     @Nullable
-    String objection(SignedCommand order, Predicate<LogPosition> isApplied) {
-        if (order.changes().isEmpty() || !(order.changes().getFirst() instanceof Change.AsOf(LogPosition seen))) {
-            return isOvertakenByDate(order) ? Outcome.OVERTAKEN : null;
-        } else if (isOvertaken(order, latest -> latest.index > seen.index(), Subject::exact)) {
+    String objection(SignedCommand order, long seen, boolean isOfThisHistory) {
+        if (isOvertaken(order, seen, Subject::exact)) {
             return Outcome.OVERTAKEN;
         }
-        return seen.index() < floor || !isApplied.test(seen)
-                || isOvertaken(order, latest -> latest.index > seen.index(), Subject::family)
-                        ? Outcome.OUTDATED
-                        : null;
-    }
-
-    /** For an order that names no entry, and could end a protection. A date that lies far off is a wrong clock's. */
-    private boolean isOvertakenByDate(SignedCommand order) {
-        return order.changes().stream().anyMatch(change -> change instanceof Change.SetFrozen
-                || (change instanceof Change.OfRules && !Protections.isOne(change)))
-                && isOvertaken(order, latest -> latest.timeMillis > order.timeMillis()
-                        && latest.timeMillis - order.timeMillis() <= SignedCommand.GOOD_FOR.toMillis(),
-                        Subject::family);
+        return seen < floor || !isOfThisHistory || isOvertaken(order, seen, Subject::family) ? Outcome.OUTDATED : null;
     }
 
     /** The very same change overtakes nothing, so a repeat does not fail for its own first try. */
-    private boolean isOvertaken(SignedCommand order, Predicate<Latest> isLater, Function<Subject, String> name) {
+    private boolean isOvertaken(SignedCommand order, long seen, Function<Subject, String> name) {
         return order.changes().stream().anyMatch(change -> subjects(change).map(name).map(bySubject::get)
-                .anyMatch(latest -> latest != null && isLater.test(latest) && !latest.change.equals(digest(change))));
+                .anyMatch(latest -> latest != null && latest.index > seen && !latest.change.equals(digest(change))));
     }
 
     /** Notes an order that was not void. */
@@ -118,7 +102,7 @@ public final class LatestOrders {
         for (Change change : order.changes()) {
             subjects(change).flatMap(subject -> Stream.of(subject.exact, subject.family))
                     .forEach(name -> bySubject.putLast(name,
-                            new Latest(index, order.timeMillis(), applied ? digest(change) : Id128.ZERO)));
+                            new Latest(index, applied ? digest(change) : Id128.ZERO)));
         }
         while (bySubject.size() > MOST_SUBJECTS) {
             voidAllBefore(bySubject.pollFirstEntry().getValue().index);
@@ -142,13 +126,13 @@ public final class LatestOrders {
         long from = floor;
         return out -> out.number(from).list(all,
                 (each, to) -> each.getValue().change.write(
-                        to.string(each.getKey()).number(each.getValue().index).number(each.getValue().timeMillis)));
+                        to.string(each.getKey()).number(each.getValue().index)));
     }
 
     void load(WireReader in) {
         floor = in.number();
         for (int left = in.smallNumber(); left > 0; left--) {
-            bySubject.put(in.string(), new Latest(in.number(), in.number(), Id128.read(in)));
+            bySubject.put(in.string(), new Latest(in.number(), Id128.read(in)));
         }
     }
 }

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * An entry can commit any time after it was appended. So an order that destroys events is in the log twice: first as a
+ * An entry can commit any time after it was appended. So an order that another could undo is in the log twice: first as a
  * notice, which the audit list shows, and again once that has committed. Its date is judged both times.
  */
 public final class Notices {
@@ -18,11 +18,10 @@ public final class Notices {
 
     private Notices() {}
 
-    /** Only a signer that knows the fifth level names an entry, and waits for both steps. */
+    /** Not for what a recovery or a restore orders, which has no signer to wait for it. The first has no date. */
     public static boolean isNeededFor(SignedCommand order) {
-        return !order.changes().isEmpty() && order.changes().getFirst() instanceof Change.AsOf
-                && order.changes().stream().anyMatch(change -> change instanceof Change.DeleteTenant
-                        || change instanceof Change.SetRetention || change instanceof Change.ReleaseHold);
+        return order.timeMillis() != 0 && LatestOrders.canBeOvertaken(order)
+                && order.changes().stream().noneMatch(Change.BeginEra.class::isInstance);
     }
 
     /** The id under which an order's notice is listed, and the other way round. */

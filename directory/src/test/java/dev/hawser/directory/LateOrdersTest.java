@@ -44,11 +44,7 @@ class LateOrdersTest {
     }
 
     private String deliver(SignedCommand order) {
-        cluster.commit(cluster.sign(order, 0));
-        if (cluster.directory.outcome(Notices.idOf(order.id())) != null) {
-            cluster.commit(cluster.sign(order, 0));
-        }
-        return cluster.directory.outcome(order.id()).refusal();
+        return cluster.deliver(order);
     }
 
     @Test
@@ -119,13 +115,13 @@ class LateOrdersTest {
 
         LatestOrders recovered = new LatestOrders();
         recovered.voidAllBefore(now.index() + 1);
-        assertEquals(Outcome.OUTDATED, recovered.objection(order, _ -> true));
+        assertEquals(Outcome.OUTDATED, recovered.objection(order, now.index(), true));
 
         LatestOrders busy = new LatestOrders();
         IntStream.rangeClosed(0, LatestOrders.MOST_SUBJECTS).forEach(
                 tenant -> busy.add(cluster.command(List.of(new Change.SetQuota("t" + tenant, 1))), now.index() + 1,
                         true));
-        assertEquals(Outcome.OUTDATED, busy.objection(order, _ -> true));
+        assertEquals(Outcome.OUTDATED, busy.objection(order, now.index(), true));
     }
 
     @Test
@@ -143,13 +139,41 @@ class LateOrdersTest {
         assertFalse(releases.wasHeldSince("a", "s", releases.notBeforeRelease("a", "s", slow)));
     }
 
+    /** What an earlier release's command sends next, if it is still running. */
+    private SignedCommand renewal(SignedCommand first) {
+        assertEquals(Outcome.EXPIRED, deliver(first));
+        return first.renewedAt(cluster.directory.outcome(first.id()).timeMillis());
+    }
+
     @Test
-    void anOrderThatNamesNoEntryIsJudgedByItsDate() {
-        SignedCommand late = cluster.command(List.of(new Change.ReleaseHold("a", HOLD)));
-        cluster.nowMillis += 1000;
-        assertNull(deliver(draft(new Change.PlaceHold("a", HOLD, ""))));
+    void anOrderThatNamesNoEntryUndoesNoLaterOneWhateverItsDate() {
+        for (int minutes : List.of(-5, 0, 5)) {
+            SignedCommand late = cluster.command(List.of(new Change.ReleaseHold("a", HOLD)))
+                    .datedAt(cluster.nowMillis + Duration.ofMinutes(minutes).toMillis());
+            cluster.nowMillis += 1000;
+            assertNull(deliver(draft(new Change.PlaceHold("a", HOLD, ""))));
+            assertEquals(Outcome.EXPIRED, deliver(late));
+        }
+        assertEquals(1, cluster.directory.rules().of("a").holds().size());
+    }
+
+    @Test
+    void itsRenewalCountsFromTheRefusalThatItHasSeen() {
+        SignedCommand late = renewal(cluster.command(List.of(new Change.DrainNode(3))));
+        assertNull(deliver(renewal(cluster.command(List.of(new Change.RestoreNode(3))))));
         assertEquals(Outcome.OVERTAKEN, deliver(late));
-        assertNull(cluster.run(new Change.ReleaseHold("a", HOLD)));
+    }
+
+    @Test
+    void whateverCanBeUndoneIsAnnouncedFirst() {
+        for (Change change : List.of(new Change.ResumeExpiry(), new Change.SetFrozen("a", true),
+                new Change.DrainNode(3), archive("/other"))) {
+            SignedCommand order = draft(change);
+            cluster.commit(cluster.sign(order, 0));
+            assertNull(cluster.directory.outcome(order.id()));
+            cluster.nowMillis += SignedCommand.GOOD_FOR.toMillis() + 1;
+            assertEquals(Outcome.EXPIRED, deliver(order));
+        }
     }
 
     @Test

@@ -154,8 +154,19 @@ final class TestCluster {
     /** Returns the refusal, or null. */
     String run(List<? extends Change> changes) {
         SignedCommand command = command(changes);
-        commit(sign(command, topology().authorities().size() - 1));
-        return directory.outcome(command.id()).refusal();
+        return deliver(directory.level() >= Build.FIFTH_LEVEL && LatestOrders.canBeOvertaken(command)
+                ? command.asOf(directory.position())
+                : command);
+    }
+
+    /** Twice, if the first only announces it. Returns the refusal, or null. */
+    String deliver(SignedCommand order) {
+        byte[] record = sign(order, topology().authorities().size() - 1);
+        commit(record);
+        if (directory.outcome(Notices.idOf(order.id())) != null) {
+            commit(record);
+        }
+        return directory.outcome(order.id()).refusal();
     }
 
     String run(Change... changes) {

@@ -144,7 +144,8 @@ public final class TestCluster implements AutoCloseable {
 
     public Outcome order(Authority signer, Change... changes) {
         Id128 id = Id128.random(ThreadLocalRandom.current());
-        byte[] record = new SignedCommand(id, "test", System.currentTimeMillis(), List.of(changes))
+        // With no date, it needs no notice.
+        byte[] record = new SignedCommand(id, "test", 0, List.of(changes))
                 .sign(founded.genesis().cluster(), signer.epoch(), signer.signingKey());
         Await.until("the directory's leader takes the order", () -> nodes().stream().anyMatch(
                 node -> node.engine().submit(record).join() instanceof Reply.Appended

@@ -57,6 +57,8 @@ public abstract class HoldCommand extends RuleCommand {
             Map<Id128, String> holds = holds(admin, ordered, RuleCommand::failUnavailable);
             holds.values().removeIf(other -> !other.equals(prefix));
             if (holds.isEmpty()) {
+                // It releases nothing, and voids a hold that is still on its way.
+                var _ = admin.submit(Admin.draft(List.of(new Change.ReleaseHold(tenant, Id128.ZERO))));
                 throw CliException
                         .failed("tenant " + tenant + " has no hold on " + streams(prefix) + "; see `hawser hold list`");
             }

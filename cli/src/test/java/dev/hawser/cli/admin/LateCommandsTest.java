@@ -52,6 +52,13 @@ class LateCommandsTest {
     }
 
     @Test
+    void aReleaseThatFindsNoHoldIsStillAnOrder() {
+        cluster.ok("tenant create free");
+        cluster.refused("hold release free", "has no hold");
+        assertTrue(cluster.ok("audit").out().contains("release a hold of free"));
+    }
+
+    @Test
     void aLateRetentionDoesNotShortenALaterOne() {
         cluster.ok("tenant create kept");
         assertVoids("retention set kept --prefix= --max-age 180d", "retention set kept --prefix= --max-age 2s");

@@ -80,6 +80,22 @@ public final class Accounts {
                 asked.label().isEmpty() ? "" : asked.label(), asked.expiresMillis(), asked.erases());
     }
 
+    /** Whether a shard may hold that stream of that tenant. An unknown tenant may be newer than this copy. */
+    public boolean belongs(int shard, Id128 tenantId, String name, String stream) {
+        if (narrow.contains(shard, tenantId, name)) {
+            return true;
+        }
+        Tenant tenant = tenants.get(name);
+        if (tenant == null) {
+            return true;
+        }
+        boolean belongs = tenant.id().equals(tenantId) && tenant.shards().shardOf(stream) == shard;
+        if (belongs && tenant.shards().width() == 1) {
+            narrow.add(shard, tenantId, name);
+        }
+        return belongs;
+    }
+
     /** Whether a credential, revoked or not, names only tenants that provisioners made. */
     public boolean isProvisioned(Credential credential) {
         return !credential.tenants().isEmpty() && credential.tenants().stream().allMatch(this::isProvisioned);

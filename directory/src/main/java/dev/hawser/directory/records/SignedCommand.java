@@ -54,6 +54,11 @@ public record SignedCommand(Id128 id, String actor, long timeMillis, List<Change
         return new SignedCommand(new Id128(id.high(), id.low() + 1), actor, millis, changes);
     }
 
+    /** The id of the order that this one renews, if it renews any. */
+    public Id128 idBeforeRenewal() {
+        return new Id128(id.high(), id.low() - 1);
+    }
+
     /** The record to submit to the directory's leader, in the name of an admin credential. It needs the second level. */
     public byte[] sign(Hash cluster, Key admin, int authority, SigningKey key) {
         byte[] body = body();

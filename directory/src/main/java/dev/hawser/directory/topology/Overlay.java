@@ -8,6 +8,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The few links, beside those between shard peers, that carry the directory to every node. They are two rings, one in
@@ -18,6 +20,16 @@ public final class Overlay {
     private static final Comparator<Integer> SHUFFLE = Comparator.comparingLong(Overlay::scramble);
 
     private Overlay() {}
+
+    /** The address of each of the node's neighbours, and of each node that shares a shard with it. */
+    public static Map<Integer, String> peersOf(Topology now, int node) {
+        Map<Integer, String> peers = new TreeMap<>();
+        if (!now.hasNode(node) || !now.node(node).removed()) {
+            Stream.concat(now.shardPeers(node).stream(), neighbours(now, node).stream())
+                    .forEach(peer -> peers.put(peer, now.node(peer).spec().peer()));
+        }
+        return peers;
+    }
 
     public static Set<Integer> neighbours(Topology topology, int node) {
         List<Integer> ring = new ArrayList<>(topology.members().stream().map(NodeEntry::id).toList());

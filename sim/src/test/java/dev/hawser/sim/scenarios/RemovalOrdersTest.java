@@ -368,13 +368,13 @@ class RemovalOrdersTest {
         });
     }
 
-    /** An earlier release's command names no entry, and gives no notice. */
+    /** An order that nothing can undo has no notice. With one, its second copy could be just as late. */
     @Test
     void anOrderThatExpiresWhileItWaitsToCommitHasNoEffect() {
         Removing.play((s, r) -> {
             SignedCommand order = new SignedCommand(HOLD, "",
                     s.world.trueMillis() - SignedCommand.GOOD_FOR.toMillis() + 3000,
-                    List.of(new Change.SetRetention(TENANT, "other", 600)));
+                    List.of(new Change.CreateTenant("late", HOLD, 1, 0)));
             Stage.Dam acks = s
                     .dam((_, _, message) -> message instanceof Message.BlockAck || message instanceof Message.Ack);
             s.world.network.running().forEach(boot -> {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
+import dev.hawser.directory.Notices;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
@@ -63,11 +64,15 @@ final class Removing {
 
     /** The simulated operator's own orders have none. */
     void orderWithDate(Change change) {
-        SignedCommand order = new SignedCommand(Id128.random(s.world.dice), "", s.world.trueMillis(), List.of(change));
-        s.world.network.running().forEach(boot -> {
-            var _ = boot.engine().submit(s.operator.sign(order));
-        });
-        s.until("the order is recorded", () -> s.world.history.directory().outcome(order.id()) != null);
+        SignedCommand order = new SignedCommand(Id128.random(s.world.dice), "", s.world.trueMillis(), List.of(change))
+                .asOf(s.world.history.directory().position());
+        for (Id128 step : List.of(Notices.idOf(order.id()), order.id())) {
+            s.world.network.running().forEach(boot -> {
+                var _ = boot.engine().submit(s.operator.sign(order));
+            });
+            s.until("the order is recorded", () -> s.world.history.directory().outcome(step) != null);
+            s.run(SECOND / 10);
+        }
         s.run(SECOND);
     }
 
