@@ -9,6 +9,7 @@ import dev.hawser.api.Pass;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.transport.KeyWear;
+import dev.hawser.testkit.KnownBug;
 import io.netty.handler.ssl.SslContext;
 import java.util.Collections;
 import java.util.List;
@@ -103,15 +104,33 @@ class RenewalTest extends ClientFixture {
     @Test
     void aServerWithANewKeyOfItsOwnDialsAgain() throws Exception {
         AtomicReference<SslContext> tls = new AtomicReference<>(cluster.profile().tls());
-        try (HawserClient forwarder = HawserClient.forwarding(cluster.profile().cluster(), tls::get,
-                () -> cluster.answer(1, new Request.ProveRoutes(Request.ProveRoutes.NOTHING)),
-                PATIENT.withRoutes(cluster::routes)).withKey(MockCluster.KEY)) {
+        try (HawserClient forwarder = forwarder(tls)) {
             forwarder.append("t", "s", event("a"));
             int before = cluster.node(1).connections.get();
             tls.set(cluster.profile().tls());
             forwarder.append("t", "s", event("b"));
             await(() -> cluster.node(1).connections.get() > before);
         }
+    }
+
+    /** So its next append goes out under the old key, and may meet the retirement. */
+    @Test
+    void butNotWhileItIsIdle() throws Exception {
+        AtomicReference<SslContext> tls = new AtomicReference<>(cluster.profile().tls());
+        try (HawserClient forwarder = forwarder(tls)) {
+            forwarder.append("t", "s", event("a"));
+            int before = cluster.node(1).connections.get();
+            tls.set(cluster.profile().tls());
+            Thread.sleep(1000);
+            KnownBug.shows("it keeps the old connection",
+                    () -> assertTrue(cluster.node(1).connections.get() > before, "it keeps the old connection"));
+        }
+    }
+
+    private HawserClient forwarder(AtomicReference<SslContext> tls) {
+        return HawserClient.forwarding(cluster.profile().cluster(), tls::get,
+                () -> cluster.answer(1, new Request.ProveRoutes(Request.ProveRoutes.NOTHING)),
+                PATIENT.withRoutes(cluster::routes)).withKey(MockCluster.KEY);
     }
 
     /** Returns once the client sends under the new key, while the old connection still owes an answer. */

@@ -23,6 +23,7 @@ import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.storage.Store;
 import dev.hawser.storage.Trims;
+import dev.hawser.testkit.KnownBug;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -129,7 +130,8 @@ class HistoriesTest {
 
         tickAt(2 * wait - 2, histories);
         assertTrue(refused.get());
-        assertFalse(reader.isInterrupted() || endsInterrupted.isDone());
+        KnownBug.shows("other reads still wait for it", () -> assertTrue(
+                reader.isInterrupted() || endsInterrupted.isDone(), "other reads still wait for it"));
         tickAt(2 * wait - 1, histories);
         assertFalse(endsInterrupted.get(30, TimeUnit.SECONDS));
     }
