@@ -10,4 +10,4 @@
   One node on two cores, offered events of 1 MB without limit, filled 1,500 MiB in 31 s. It now lasted the 60 s, with a lag of about 200 MiB and once 569. Each was one run.
 - **Cost.** A node's lasting rate is now that of its archiving. On a full core, trims compete with callers, in slices of 10 ms. Neither was measured.
 - **Limits.** The pace is never under 256 KiB a second, and ends after 20 s without a volume, so a store that is slower than about 1 MB a second counts as down [until the disks are nearly full](trims-fall-behind.md).
-  The hour was not run again, and its appends that failed while an emptied node copied are not traced.
+- **What it broke.** [A hang](hung-store-slows-appends.md), [a copy, a rotation or a purge](j50-copies-and-rotations-slow-appends.md) got appends refused, and [large appends held up neighbours](large-appends-at-the-pace.md).

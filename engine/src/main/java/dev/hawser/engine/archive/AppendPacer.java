@@ -7,7 +7,7 @@ import java.util.Map;
 
 /** Tells the node's {@link ArchivePace} how far archiving and trims are behind, and raises the alarm while appends wait for it. On the loop. */
 final class AppendPacer {
-    /** A backlog may grow by this part of the log that a node keeps. It grows as much again, and a node holds those of several leaders. */
+    /** A backlog may grow by this part of the log that a disk could keep. It grows as much again, and a node holds those of several leaders. */
     private static final int SLACK_PARTS = 16;
     private static final int LEAST_SLACK_VOLUMES = 4;
     private static final String BEHIND = "archiving cannot keep up, so this node slows appends to its pace;"
@@ -43,7 +43,7 @@ final class AppendPacer {
         }
         long leastSlack = Math.max(LEAST_SLACK_VOLUMES * volumeBytes, loop.settings.queueBytes());
         pace.setRoom(trimming.filling.leastRoom());
-        pace.review(due, stuck, Math.max(leastSlack, trimming.keptBytes() / SLACK_PARTS),
+        pace.review(due, stuck, Math.max(leastSlack, trimming.mostKept() / SLACK_PARTS),
                 shards.histories.health.hasOutage(), loop.now());
         if (!pace.holdsBack(loop.now())) {
             loop.mended(BEHIND);

@@ -254,7 +254,7 @@ public final class Archiver {
         boolean small = !backlog.flushes.isEmpty() && backlog.look.size().bytes() < smallBytes / 4
                 && backlog.sweepsFrom() == Long.MAX_VALUE;
         Lane lane = small ? lanes.smallCuts : lanes.cuts;
-        if (!queue.admits(shard.id, lane)) {
+        if (!queue.admits(shard.id, lane, isBehind(backlog))) {
             return;
         }
         backlog.dueThrough = backlog.dueThrough > through(newest)
@@ -329,7 +329,11 @@ public final class Archiver {
 
     private Urgency urgency(HostedShard shard, Unarchived backlog) {
         Urgency usual = backlog.flushes.isEmpty() ? Urgency.MOVE : Urgency.REDUNDANCY;
-        return backlog.look.size().bytes() >= 2 * volumeBytes() || trimming.isPressed(shard) ? Urgency.ARCHIVE : usual;
+        return isBehind(backlog) || trimming.isPressed(shard) ? Urgency.ARCHIVE : usual;
+    }
+
+    private boolean isBehind(Unarchived backlog) {
+        return backlog.look.size().bytes() >= 2 * volumeBytes();
     }
 
     /** Whether it is known if an event follows the newest certificate. */

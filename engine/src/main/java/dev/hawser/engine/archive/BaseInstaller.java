@@ -124,7 +124,7 @@ final class BaseInstaller {
             own = loop.store.trims().base(shard.id);
             atIndex = readBack.certificate(shard);
             reading = new TrimReading(readBack.shared, new Certified(newest, shard.committed()),
-                    loop.store.trims().trimmed(shard.id), wanted, most);
+                    loop.store.trims().trimmed(shard.id), wanted, most, readBack.searched(shard));
         }
 
         @Override

@@ -15,6 +15,9 @@ final class CutQueue {
     private final Queue<Integer> turns = new ArrayDeque<>();
     /** The shards that wait to cut a volume. They keep their places, so that no busy shard can starve another. */
     private final LinkedHashSet<Integer> line = new LinkedHashSet<>();
+    /** Those of them that are behind. They get every other place, or a rotation's or a purge's many small volumes would all come first. */
+    private final LinkedHashSet<Integer> behind = new LinkedHashSet<>();
+    private boolean lastWasBehind;
     private int proposals;
     private int cutting;
 
@@ -42,14 +45,24 @@ final class CutQueue {
     }
 
     int next() {
-        return isLineMoving() ? line.removeFirst() : turns.remove();
+        if (!isLineMoving()) {
+            return turns.remove();
+        }
+        lastWasBehind = !lastWasBehind && !behind.isEmpty();
+        Integer shard = (lastWasBehind ? behind : line).getFirst();
+        line.remove(shard);
+        behind.remove(shard);
+        return shard;
     }
 
     /** Whether the shard may cut a volume now. If not, it joins the line. */
-    boolean admits(int shard, Lane lane) {
+    boolean admits(int shard, Lane lane, boolean isBehind) {
         boolean hasRoom = hasRoomIn(lane);
         if (!hasRoom) {
             line.add(shard);
+            if (isBehind) {
+                behind.add(shard);
+            }
         }
         return hasRoom;
     }

@@ -17,12 +17,12 @@ final class NextVolume implements Supplier<@Nullable Certified> {
     private @Nullable ReadBack volumes;
     private VolumeBuffer buffer = new VolumeBuffer();
 
-    /** @param last that of the volume before, if known. After a backlog a certificate lies far past its volume, but never before that one. */
-    NextVolume(ReadBackPass.Shared shared, Certified newest, long after, @Nullable Certified last) {
+    /** @param searched an index before the volume's certificate, or 0. After a backlog that lies far past its volume. */
+    NextVolume(ReadBackPass.Shared shared, Certified newest, long after, long searched) {
         this.shared = shared;
         this.newest = newest;
         this.after = after;
-        searched = last == null ? 0 : last.at();
+        this.searched = searched;
     }
 
     @Override

@@ -32,6 +32,7 @@ final class ReadBackIndex {
         @Nullable
         ArchiveCertificate offered;
         long unknownThrough;
+        long searched;
         /** What was certified a while ago, and when that is due to be read. */
         long settling;
         long settledAt;
@@ -135,6 +136,13 @@ final class ReadBackIndex {
     /** This node has read all from its trim through that volume. */
     void onRead(HostedShard shard, Certified read) {
         pass.onRead(shard, read);
+        // The trim may have left a part of that volume.
+        state(shard).searched = read.at() - 1;
+    }
+
+    /** Where the next trim's search for a certificate begins. Otherwise each would go through the archive's whole backlog again. */
+    long searched(HostedShard shard) {
+        return state(shard).searched;
     }
 
     void onNews(HostedShard shard, Message.ReadBack news) {

@@ -115,7 +115,8 @@ final class ReadBackPass {
             return;
         }
         progress.running = true;
-        NextVolume reading = new NextVolume(shared, new Certified(newest, shard.committed()), after, progress.read);
+        NextVolume reading = new NextVolume(shared, new Certified(newest, shard.committed()), after,
+                progress.read == null ? 0 : progress.read.at());
         shared.lane.<Certified>run(shard.id, progress.needed > after ? Urgency.ARCHIVE : Urgency.MOVE,
                 shared.lostObjects.<Certified>watching(shard.id, reading, () -> after + 1),
                 () -> !shard.isDropped() && progress.equals(byShard.get(shard)), read -> {

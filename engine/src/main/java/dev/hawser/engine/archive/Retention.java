@@ -30,7 +30,7 @@ record Retention(long bytes, long sinceMillis) {
     static Retention of(Loop loop, HeadsBudget heads) throws IOException {
         Trims trims = loop.store.trims();
         long index = trims.indexBytes();
-        long room = mostKept(trims.roomBytes(), trims.logBytes(), index);
+        long room = mostKept(trims);
         long chosen = loop.settings.localRetentionBytes();
         return chosen > 0
                 ? new Retention(Math.min(leftOf(heads.leftOf(chosen), index), room), 0)
@@ -39,6 +39,10 @@ record Retention(long bytes, long sinceMillis) {
 
     static long leftOf(long bytes, long indexBytes) {
         return Math.max(Math.ceilDiv(bytes, LEAST_PARTS), bytes - indexBytes);
+    }
+
+    static long mostKept(Trims trims) throws IOException {
+        return mostKept(trims.roomBytes(), trims.logBytes(), trims.indexBytes());
     }
 
     /** @param roomBytes the log and the free space */

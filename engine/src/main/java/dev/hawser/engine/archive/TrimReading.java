@@ -19,10 +19,16 @@ final class TrimReading {
     private @Nullable NextVolume volume;
     private @Nullable Certified read;
     private long through;
+    private long searched;
     private int steps;
 
-    /** It reads as far as {@code wanted}. Since the rest of that volume would have to be read again, the trim may go on to {@code most}. */
-    TrimReading(ReadBackPass.Shared shared, Certified newest, long trimmed, long wanted, long most) {
+    /**
+     * It reads as far as {@code wanted}. Since the rest of that volume would have to be read again, the trim may go on to {@code most}.
+     *
+     * @param searched as for {@link NextVolume}
+     */
+    TrimReading(ReadBackPass.Shared shared, Certified newest, long trimmed, long wanted, long most, long searched) {
+        this.searched = searched;
         this.shared = shared;
         this.newest = newest;
         this.trimmed = trimmed;
@@ -36,7 +42,7 @@ final class TrimReading {
         if (readThrough() >= wanted || (volume == null && steps >= STEPS && through > trimmed)) {
             return true;
         }
-        volume = volume == null ? new NextVolume(shared, newest, readThrough(), read) : volume;
+        volume = volume == null ? new NextVolume(shared, newest, readThrough(), searched) : volume;
         steps++;
         Certified next;
         try {
@@ -49,6 +55,7 @@ final class TrimReading {
         }
         if (next != null) {
             read = next;
+            searched = next.at();
             volume = null;
             through = Math.max(trimmed, Retention.runEndBy(shared.set().loop.store,
                     next.certificate().statement().shard(), Math.min(most, readThrough())));

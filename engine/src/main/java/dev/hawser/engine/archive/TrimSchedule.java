@@ -50,7 +50,7 @@ final class TrimSchedule {
     private int lookedThrough = Shards.DIRECTORY;
     private boolean looking;
     private long deletions;
-    private volatile long keptBytes = Long.MAX_VALUE;
+    private volatile long mostKept = Long.MAX_VALUE;
     private volatile long ownRoom = FillingDisks.NOT_FILLING;
 
     TrimSchedule(ShardSet set, Proofs proofs, Publisher publisher, LostObjects lostObjects, Scrubber scrubber,
@@ -79,9 +79,9 @@ final class TrimSchedule {
         return newest == null ? 0 : newest.through();
     }
 
-    /** How much log this node keeps, as last worked out. */
-    long keptBytes() {
-        return keptBytes;
+    /** How much log this node's disk could keep, whatever {@code local-retention} is, as last worked out. */
+    long mostKept() {
+        return mostKept;
     }
 
     /** Whether a leader should cut a volume now, whatever its size, to give disk space back. */
@@ -151,7 +151,7 @@ final class TrimSchedule {
         Map<Asked, Retention.Verdict> verdicts = new LinkedHashMap<>();
         try {
             Retention retention = Retention.of(loop, set.histories.headsBudget);
-            keptBytes = retention.bytes();
+            mostKept = Retention.mostKept(loop.store.trims());
             ownRoom = Retention.roomIfFilling(loop.store.trims());
             for (Asked each : asked) {
                 try {

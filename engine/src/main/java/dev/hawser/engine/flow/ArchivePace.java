@@ -15,8 +15,11 @@ public final class ArchivePace {
     private static final int GROWTH_PARTS = 8;
     /** Several leaders spend the same room, and trims give it back in large steps. */
     private static final int ROOM_LASTS_SECONDS = 60;
-    /** So that the largest append holds up the next for less than that may wait. */
     private static final long LEAST_BYTES_A_SECOND = 256 << 10;
+    /** An append is small if it takes no longer at the pace. */
+    private static final long SMALL_NANOS = 250_000_000;
+    /** Small appends that pass a debt get this part of the pace, so the debt still shrinks. */
+    private static final int PASSING_PARTS = 2;
     /** Unused time is kept for about two of the loop's ticks. */
     private static final long SAVED_NANOS = 200_000_000;
     private static final long REMEMBERED_NANOS = 30_000_000_000L;
@@ -31,11 +34,14 @@ public final class ArchivePace {
     private long room = Long.MAX_VALUE;
     private long archivedAt;
     private long nextAt;
+    private long nextPassAt;
     private long heldAt;
 
     ArchivePace(long now) {
         archivedAt = now - STOPPED_NANOS;
         heldAt = now - REMEMBERED_NANOS;
+        nextAt = now;
+        nextPassAt = now;
     }
 
     /**
@@ -81,19 +87,32 @@ public final class ArchivePace {
         return now - heldAt < REMEMBERED_NANOS;
     }
 
-    /** For an append that waits if not. */
-    boolean allows(long now) {
-        boolean holds = paces() && now - nextAt < 0;
+    /** For an append of this size, which waits if not. An append pays afterwards, so small ones may pass the debt of a large one. */
+    boolean allows(long bytes, long now) {
+        boolean holds = isInDebt(now) && (costNanos(bytes) > SMALL_NANOS || now - nextPassAt < 0);
         heldAt = holds ? now : heldAt;
         return !holds;
     }
 
+    boolean isInDebt(long now) {
+        return paces() && now - nextAt < 0;
+    }
+
     void proposed(long bytes, long now) {
         if (paces()) {
-            long rate = Math.max(LEAST_BYTES_A_SECOND,
-                    Math.min(isBehind ? credit / SPENT_IN_SECONDS : Long.MAX_VALUE, room / ROOM_LASTS_SECONDS));
-            nextAt = now + Math.max(nextAt - now, -SAVED_NANOS) + (long) (bytes * SECOND_NANOS / rate);
+            long cost = costNanos(bytes);
+            nextPassAt = isInDebt(now) ? after(nextPassAt, PASSING_PARTS * cost, now) : nextPassAt;
+            nextAt = after(nextAt, cost, now);
             credit = Math.max(0, credit - bytes);
         }
+    }
+
+    private long costNanos(long bytes) {
+        return (long) (bytes * SECOND_NANOS / Math.max(LEAST_BYTES_A_SECOND,
+                Math.min(isBehind ? credit / SPENT_IN_SECONDS : Long.MAX_VALUE, room / ROOM_LASTS_SECONDS)));
+    }
+
+    private static long after(long paidUntil, long cost, long now) {
+        return now + Math.max(paidUntil - now, -SAVED_NANOS) + cost;
     }
 }

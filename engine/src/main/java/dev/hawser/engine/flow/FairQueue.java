@@ -83,7 +83,7 @@ public final class FairQueue {
         private @Nullable ArrayDeque<Queued> waiting;
         private long waitingBytes;
         private long credit;
-        /** Whether it is among {@link #turns}, or a lane's blocked. If not, only its own window holds it. */
+        /** Whether it is among {@link #turns}, {@link #paced} or a lane's blocked. If not, only its own window holds it. */
         private boolean inLine;
 
         private Account(Payer tenant) {
@@ -104,6 +104,8 @@ public final class FairQueue {
     /** Of tenants that have something proposed, or have lately had to wait. */
     private final Map<Payer, Account> accounts = new HashMap<>();
     private final ArrayDeque<Account> turns = new ArrayDeque<>();
+    /** The tenants whose next append is large, and waits for the archive's pace. */
+    private final ArrayDeque<Account> paced = new ArrayDeque<>();
     /** For other threads: since when each tenant's oldest append has waited, and how many tenants wait for a turn. */
     private final Map<Payer, Long> waitingSince = new ConcurrentHashMap<>();
     private volatile int tenantsInLine;
@@ -155,7 +157,7 @@ public final class FairQueue {
             lastTenant = tenant;
         }
         Account account = accounts.get(tenant);
-        if (turns.isEmpty() && nodeHasRoom() && lane.blocked == null && hasRoom(lane)
+        if (turns.isEmpty() && paced.isEmpty() && nodeHasRoom(bytes) && lane.blocked == null && hasRoom(lane)
                 && (account == null || (account.waitingBytes == 0 && hasRoom(account, lane)))) {
             waiter.proceed(0);
             return;
@@ -174,8 +176,9 @@ public final class FairQueue {
         advanceSoon();
     }
 
-    private boolean nodeHasRoom() {
-        return proposedBytes < windowBytes && storeHasRoom.getAsBoolean() && archivePace.allows(clock.getAsLong());
+    private boolean nodeHasRoom(long bytes) {
+        return proposedBytes < windowBytes && storeHasRoom.getAsBoolean()
+                && archivePace.allows(bytes, clock.getAsLong());
     }
 
     /** A shard that has stalled may hold no more than is free, which leaves room for the others. */
@@ -220,7 +223,10 @@ public final class FairQueue {
     /** Gives turns while there is room. */
     void advance() {
         advanceIsDue = false;
-        while (!turns.isEmpty() && nodeHasRoom()) {
+        while (!paced.isEmpty() && !archivePace.isInDebt(clock.getAsLong())) {
+            turns.addFirst(paced.removeLast());
+        }
+        while (!turns.isEmpty() && nodeHasRoom(0)) {
             takeTurn(turns.remove());
         }
         tenantsInLine = turns.size();
@@ -234,6 +240,10 @@ public final class FairQueue {
             }
             next.lane.blocked.add(account);
             next.lane.blockedCount = next.lane.blocked.size();
+            return;
+        }
+        if (next != null && !archivePace.allows(next.bytes, clock.getAsLong())) {
+            paced.add(account);
             return;
         }
         account.inLine = false;

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.Test;
 /** Appends are slowed for an archive that works and cannot keep up, and for no other. */
 class ArchivePaceTest {
     private static final int EVENT_BYTES = 40_000;
+    /** Its part of this is less than the least slack. */
+    private static final long SMALL_DISK_BYTES = 64 << 20;
     private static final long PERIOD = 20 * MILLI;
 
     private static void play(BiConsumer<Stage, Machine> script) {
@@ -27,6 +29,7 @@ class ArchivePaceTest {
             new Archivist(s.world, s.operator).setArchive();
             s.recover();
             Archiving.trimAll(s, 1);
+            members(s).forEach(member -> member.disk.setCapacity(member.disk.usedBytes() + SMALL_DISK_BYTES));
             script.accept(s, s.leader(members(s)));
             s.world.archive.heal();
         });
@@ -42,6 +45,17 @@ class ArchivePaceTest {
             assertTrue(hasAlarm(s, leader));
             s.world.archive.heal();
             s.within(60 * SECOND, "the alarm ends", () -> !hasAlarm(s, leader));
+        });
+    }
+
+    /** As when a copy takes the archive's share of the cores for some minutes. */
+    @Test
+    void aBacklogThatTheDisksHaveAmpleRoomForSlowsNothingHoweverLittleTheyKeep() {
+        play((s, leader) -> {
+            members(s).forEach(member -> member.disk.setCapacity(1 << 30));
+            s.world.archive.set(Fault.SLOW, 0.1);
+            append(s, leader, 10 * SECOND);
+            assertFalse(hasAlarm(s, leader));
         });
     }
 
