@@ -130,7 +130,7 @@ final class DirectoryStateMachine {
                 accounts.capture(), grants.capture(), provisioners.capture(), absences.capture(), retirements.capture(),
                 heads.capture(), level >= Build.FOURTH_LEVEL ? rules.capture() : _ -> {},
                 level >= Build.FIFTH_LEVEL
-                        ? late.latest.capture().andThen(rules.releases.capture()).andThen(founded.capture())
+                        ? late.latest.capture().andThen(rules.captureFifth()).andThen(founded.capture())
                         : _ -> {})
                 .reduce(Consumer::andThen)
                 .orElseThrow();
@@ -162,7 +162,7 @@ final class DirectoryStateMachine {
         }
         if (level >= Build.FIFTH_LEVEL) {
             late.latest.load(in);
-            rules.releases.load(in);
+            rules.loadFifth(in);
             founded.load(in);
         }
     }
@@ -340,7 +340,7 @@ final class DirectoryStateMachine {
         Accounts.Edit accounted = accounts.new Edit(order.byProvisioner());
         TopologyEdit placed = new TopologyEdit(topology, index, level >= Build.THIRD_LEVEL);
         RuleBook.Edit ruled = rules.new Edit(accounted, order.actor(level),
-                level >= Build.FIFTH_LEVEL ? command.timeMillis() : 0);
+                command.timeMillis(), level >= Build.FIFTH_LEVEL);
         LeaderZones zonesAfter = leaderZones;
         ArchiveLocation archiveAfter = archive;
         ArchivePlace placeAfter = archivePlace;

@@ -66,16 +66,32 @@ class TenantRulesTest {
         assertNull(cluster.run(new Change.SetRetention("a", "", 100), new Change.SetRetention("a", "log-", 1)));
     }
 
+    /** Sets a hundred retentions with long prefixes, and clears them. */
+    private String setAndClear(int round) {
+        String stem = "p".repeat(190) + round + "-";
+        return cluster.run(IntStream.range(0, 100).boxed().<Change>flatMap(number -> Stream.of(
+                new Change.SetRetention("a", stem + number, 1), new Change.ClearRetention("a", stem + number)))
+                .toList());
+    }
+
+    @Test
+    void aFullShardStillTakesHoldsAndTheRetentionsThatItOnceHad() {
+        cluster.raise(Build.FIFTH_LEVEL);
+        assertTrue(IntStream.range(0, 100).anyMatch(round -> setAndClear(round) != null));
+        assertNull(setAndClear(0));
+        assertNull(cluster.run(IntStream.range(0, 200)
+                .mapToObj(number -> new Change.PlaceHold("a", new Id128(3, number), "p".repeat(190) + number))
+                .toList()));
+        assertNull(cluster.run(new Change.ReleaseHold("a", new Id128(3, 0))));
+    }
+
     @Test
     void aShardsRulesAreBoundedAndABaseKeepsThem() {
         cluster.raise(Build.FOURTH_LEVEL);
         int rounds = 0;
         String refusal = null;
         for (; refusal == null && rounds < 100; rounds++) {
-            String stem = "p".repeat(190) + rounds + "-";
-            refusal = cluster.run(IntStream.range(0, 100).boxed().<Change>flatMap(number -> Stream.of(
-                    new Change.SetRetention("a", stem + number, 1), new Change.ClearRetention("a", stem + number)))
-                    .toList());
+            refusal = setAndClear(rounds);
         }
         assertEquals("shard 0 has no room for more deletions, retentions and holds", refusal);
         assertNull(cluster.run(new Change.PlaceHold("b", HOLD, "x"), new Change.SetRetention("b", "y", 5),

@@ -29,6 +29,8 @@ public final class RuleBook {
     static final int MOST_RULES = 1000;
     /** Half of what a base may hold. */
     private static final long MOST_SHARD_BYTES = 2 << 20;
+    /** From the fifth level holds may take this much more, so that no other rule leaves a tenant without one. */
+    private static final long HOLDS_BYTES = 256 << 10;
     /** What a ruling takes besides its texts. */
     private static final int RULING_BYTES = 48;
     private static final long LONGEST_SECONDS = TimeUnit.DAYS.toSeconds(365_000);
@@ -38,6 +40,8 @@ public final class RuleBook {
     private final KeyedTable<String, TenantRules> byTenant = new KeyedTable<>(TenantRules::tenant);
     /** By shard, the most that its rulings can take in a base. For the editing thread. */
     private final Map<Integer, Long> shardBytes = new TreeMap<>();
+    /** The retentions that have been cleared since the fifth level. Each keeps its room for when it is set again. For the editing thread. */
+    private final Set<List<String>> cleared = new LinkedHashSet<>();
     private volatile boolean expiryIsPaused;
 
     /** Why a tenant cannot be deleted. */
@@ -90,6 +94,18 @@ public final class RuleBook {
         }
     }
 
+    /** The same for what came with the fifth level. */
+    public Consumer<WireWriter> captureFifth() {
+        List<List<String>> all = List.copyOf(cleared);
+        return releases.capture()
+                .andThen(out -> out.list(all, (each, to) -> to.string(each.get(0)).string(each.get(1))));
+    }
+
+    public void loadFifth(WireReader in) {
+        releases.load(in);
+        cleared.addAll(in.list(Integer.MAX_VALUE, from -> List.of(from.string(), from.string())));
+    }
+
     /** The changes of one order, which nobody sees until {@link #commit()}. */
     public final class Edit {
         private final Map<String, TenantRules> changed = new LinkedHashMap<>();
@@ -97,11 +113,14 @@ public final class RuleBook {
         private final Accounts.Edit accounts;
         private final String actor;
         private final long timeMillis;
+        private final boolean isFifthLevel;
+        private final Set<List<String>> clearing = new LinkedHashSet<>();
         private final List<Releases.Release> ended = new ArrayList<>();
         private boolean paused = expiryIsPaused;
 
-        /** @param timeMillis the order's date, or 0 if its releases are not to be remembered */
-        public Edit(Accounts.Edit accounts, String actor, long timeMillis) {
+        /** @param timeMillis the order's date, or 0 if it has none */
+        public Edit(Accounts.Edit accounts, String actor, long timeMillis, boolean isFifthLevel) {
+            this.isFifthLevel = isFifthLevel;
             this.accounts = accounts;
             this.actor = actor;
             this.timeMillis = timeMillis;
@@ -122,24 +141,28 @@ public final class RuleBook {
                     require(holds.isEmpty(), () -> held(tenant));
                     require(hasArchive, () -> NEEDS_ARCHIVE);
                     deletedBy = actor;
-                    charge(tenant, actor, 1);
+                    charge(tenant, actor, 1, MOST_SHARD_BYTES);
                     maxAges.clear();
                 }
                 case Change.SetRetention c -> {
                     require(hasArchive, () -> NEEDS_ARCHIVE);
-                    if (!maxAges.removeIf(age -> age.prefix().equals(c.prefix()))) {
+                    if (!maxAges.removeIf(age -> age.prefix().equals(c.prefix())) && !wasCleared(tenant, c.prefix())) {
                         // Its last expiry stands even once it is cleared.
-                        charge(tenant, c.prefix() + actor, 1);
+                        charge(tenant, c.prefix() + actor, 1, MOST_SHARD_BYTES);
                     }
                     requireFits(c, maxAges);
                     maxAges.add(new TenantRules.MaxAge(c.prefix(), c.maxAgeSeconds(), actor));
                 }
-                case Change.ClearRetention c -> require(maxAges.removeIf(age -> age.prefix().equals(c.prefix())),
-                        () -> "tenant " + tenant + " has no retention for that prefix; see `hawser retention list`");
+                case Change.ClearRetention c -> {
+                    require(maxAges.removeIf(age -> age.prefix().equals(c.prefix())),
+                            () -> "tenant " + tenant
+                                    + " has no retention for that prefix; see `hawser retention list`");
+                    clearing.add(List.of(tenant, c.prefix()));
+                }
                 case Change.PlaceHold c -> {
                     requirePrefix(c.prefix());
                     if (!holds.removeIf(hold -> hold.id().equals(c.id()) && hold.prefix().equals(c.prefix()))) {
-                        charge(tenant, c.prefix(), 1);
+                        charge(tenant, c.prefix(), 1, MOST_SHARD_BYTES + (isFifthLevel ? HOLDS_BYTES : 0));
                     }
                     require(!released.contains(c.id()) && holds.stream().noneMatch(hold -> hold.id().equals(c.id())),
                             () -> "that hold has just been released; run the command again");
@@ -148,7 +171,7 @@ public final class RuleBook {
                 case Change.ReleaseHold c -> {
                     holds.stream().filter(hold -> hold.id().equals(c.id()))
                             .forEach(hold -> {
-                                charge(tenant, hold.prefix(), -1);
+                                charge(tenant, hold.prefix(), -1, Long.MAX_VALUE);
                                 ended.add(new Releases.Release(tenant, hold.prefix(), timeMillis));
                             });
                     holds.removeIf(hold -> hold.id().equals(c.id()));
@@ -167,11 +190,16 @@ public final class RuleBook {
                     () -> "tenant " + tenant + " has been deleted");
         }
 
-        private void charge(String tenant, String texts, int rulings) {
+        private boolean wasCleared(String tenant, String prefix) {
+            List<String> retention = List.of(tenant, prefix);
+            return isFifthLevel && (cleared.contains(retention) || clearing.contains(retention));
+        }
+
+        private void charge(String tenant, String texts, int rulings, long mostBytes) {
             long bytes = rulings * (RULING_BYTES + (long) (tenant + texts).getBytes(StandardCharsets.UTF_8).length);
             for (int shard : accounts.tenant(tenant).shards().shards()) {
                 long total = charged.getOrDefault(shard, shardBytes.getOrDefault(shard, 0L)) + bytes;
-                require(total <= MOST_SHARD_BYTES,
+                require(total <= mostBytes,
                         () -> "shard " + shard + " has no room for more deletions, retentions and holds");
                 charged.put(shard, total);
             }
@@ -184,7 +212,10 @@ public final class RuleBook {
         public void commit() {
             changed.values().forEach(byTenant::put);
             shardBytes.putAll(charged);
-            if (timeMillis != 0) {
+            if (isFifthLevel) {
+                cleared.addAll(clearing);
+            }
+            if (isFifthLevel && timeMillis != 0) {
                 ended.forEach(releases::add);
             }
             expiryIsPaused = paused;
