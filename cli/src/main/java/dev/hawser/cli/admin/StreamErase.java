@@ -1,10 +1,12 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.admin.Provisioning;
 import dev.hawser.api.EraseOrder;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.client.HawserException;
 import dev.hawser.directory.records.Access;
+import dev.hawser.directory.records.Change;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -57,6 +59,9 @@ public final class StreamErase extends AdminCommand {
                 .createCredential(Access.READ, List.of(tenant), "stream erase by " + Admin.actor(),
                         Duration.ofMinutes(EraseOrder.VALID_MINUTES), true)
                 .key();
-        return admin.client().withKey(key).erase(tenant, stream);
+        Reply.Erased done = admin.client().withKey(key).erase(tenant, stream);
+        // It expires anyway, but until it is revoked the command of level 3 cannot list any credential.
+        var _ = admin.record(new Change.RevokeCredential(Provisioning.credentialId(key)));
+        return done;
     }
 }

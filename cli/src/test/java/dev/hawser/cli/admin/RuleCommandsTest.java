@@ -147,6 +147,14 @@ class RuleCommandsTest {
     }
 
     @Test
+    void anErasureLeavesNoKeyThatMayErase() {
+        cluster.ok("tenant create tidy");
+        cluster.ok("stream erase tidy s --yes");
+        assertEquals(List.of(),
+                cluster.ok("credential list tidy").out().lines().filter(line -> line.contains("+erase")).toList());
+    }
+
+    @Test
     void aProvisionerCanNeitherRemoveNorGrantTheRightTo() {
         Path provisioner = cluster.dir.resolve("provisioner.profile");
         cluster.ok("credential create --provisioner --out " + provisioner);
