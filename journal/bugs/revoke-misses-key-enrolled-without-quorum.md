@@ -20,4 +20,5 @@
 ## A node that slept through 16 authorities: open
 
 No certificate's chain reaches its root, so it refuses the command, and would refuse its new key. The bound on chains is what limits a stranger's signature checks, and no longer chain was tried.
-It is replaced like a lost node. `RotationTest.aNodeThatSleptThroughSixteenAuthoritiesIsEnrolledAgain` is expected to fail.
+A fix needs a call that takes no client certificate, and hands the node each authority's signature on the next, one at a time. It is not built. Such a node
+is replaced like a lost one, which loses nothing. `RotationTest.aNodeThatSleptThroughSixteenAuthoritiesIsEnrolledAgain` is expected to fail.

@@ -63,6 +63,7 @@ public final class WatchedStore implements Store {
     private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
     private List<Runnable> unflushed = new ArrayList<>();
     private boolean readsFail;
+    private Runnable beforeEntry = () -> {};
 
     WatchedStore(World world, Boot boot, Store store) {
         this.world = world;
@@ -434,7 +435,12 @@ public final class WatchedStore implements Store {
 
     @Override
     public @Nullable Entry entry(int shard, long index) {
+        beforeEntry.run();
         return store.entry(shard, index);
+    }
+
+    public void beforeEachEntry(Runnable task) {
+        beforeEntry = task;
     }
 
     public void failReads(boolean fail) {
