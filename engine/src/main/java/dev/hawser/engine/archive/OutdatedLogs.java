@@ -4,10 +4,12 @@ import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.consensus.Replica;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
+import dev.hawser.engine.replicas.ArchiveComparison;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ReplicaDiagnosis;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.quorum.Ballot;
@@ -26,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a shard whose disks were all put back from going on as if nothing were lost. Its members cannot tell, but the archive can. So a
- * replica that has restarted stands for election only once the store has answered, and not at all if it lacks what is there. On the loop.
+ * replica that has restarted stands for election only once the store has answered, and not at all if it lacks what is there, or its node's directory does. On the loop.
  * See {@code journal/histories-in-the-archive.md}.
  */
-final class OutdatedLogs {
+final class OutdatedLogs implements ArchiveComparison {
     /** After so long with no answer, the node says that it waits for the store, and heeds an operator who lets it go on. */
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** Others may go on, or be recovered, while a replica waits for its voters. So it asks again. */
@@ -42,6 +44,8 @@ final class OutdatedLogs {
         final long since;
         long answeredAt;
         boolean isRunning;
+        /** A peer's answer covers the directory too. */
+        boolean isPeers;
         @Nullable
         List<Sequels.Sequel> found;
 
@@ -56,6 +60,7 @@ final class OutdatedLogs {
     private final Publisher publisher;
     private final Lanes lanes;
     private final LaterEras laterEras;
+    private final OutdatedDirectory directory;
     private final Map<Replica, Search> ofRestarted = new LinkedHashMap<>();
     private final Map<Ballot, Search> ofLeaders = new HashMap<>();
     /** What each shard that this node has led was then found to lack. */
@@ -71,11 +76,14 @@ final class OutdatedLogs {
         this.publisher = publisher;
         this.lanes = lanes;
         laterEras = new LaterEras(set, lanes.firstSearches, this::newGate);
+        directory = new OutdatedDirectory(set, publisher, lanes.firstSearches,
+                () -> search(new Sequels(loop, proofs, publisher.history())), this::wakeRestarted);
         answeredAt = loop.now();
-        set.host.compareWithArchiveBy(this::mayStand, this::isOutdated, this::awaitsStore, this::takePeersAnswer);
+        set.host.compareWithArchiveBy(this);
     }
 
-    private boolean mayStand(Replica replica) {
+    @Override
+    public boolean mayStand(Replica replica) {
         if (loop.platform.archive() == null) {
             return true;
         } else if (isRecovered(replica)) {
@@ -87,7 +95,29 @@ final class OutdatedLogs {
                     searchFor(replica), () -> ofRestarted.containsKey(replica) && !replica.isLed(),
                     _ -> set.timers.markDue(replica.shard()));
         }
-        return (search.found != null || (isOverdue(search) && needsNoAnswer(replica))) && !isOutdated(replica);
+        if (replica.shard() != Shards.DIRECTORY) {
+            directory.want();
+            if (awaitsOrders(replica) || isOverdue(search)) {
+                directory.askDirectory();
+            }
+        }
+        return (isAnswered(replica, search) || (isOverdue(search) && needsNoAnswer(replica))) && !isOutdated(replica)
+                && !awaitsOrders(replica);
+    }
+
+    private boolean isAnswered(Replica replica, Search search) {
+        return search.found != null && (replica.shard() == Shards.DIRECTORY || search.isPeers
+                || directory.finding() != OutdatedDirectory.Finding.UNKNOWN);
+    }
+
+    @Override
+    public boolean awaitsOrders(Replica replica) {
+        return replica.shard() != Shards.DIRECTORY && !isRecovered(replica)
+                && directory.finding() == OutdatedDirectory.Finding.BEHIND;
+    }
+
+    private void wakeRestarted() {
+        ofRestarted.keySet().forEach(replica -> set.timers.markDue(replica.shard()));
     }
 
     private StoreGate newGate() {
@@ -95,11 +125,14 @@ final class OutdatedLogs {
     }
 
     private Supplier<@Nullable List<Sequels.Sequel>> searchFor(Replica replica) {
+        return search(new Sequels(loop, proofs, replica));
+    }
+
+    private Supplier<@Nullable List<Sequels.Sequel>> search(Sequels sequels) {
         if (gate == null || !gate.catalog().equals(publisher.catalog())) {
             gate = newGate();
         }
         StoreGate shared = gate;
-        Sequels sequels = new Sequels(loop, proofs, replica);
         return () -> {
             laterEras.heed(shared);
             return sequels.find(shared);
@@ -116,15 +149,18 @@ final class OutdatedLogs {
                         && loop.directory.tenantCount() == 0);
     }
 
-    private boolean awaitsStore(Replica replica) {
+    @Override
+    public boolean awaitsStore(Replica replica) {
         Search search = isRecovered(replica) || replica.isLed() ? null : ofRestarted.get(replica);
-        return search != null && search.found == null && isOverdue(search) && !needsNoAnswer(replica);
+        return search != null && !isAnswered(replica, search) && isOverdue(search) && !needsNoAnswer(replica);
     }
 
-    /** A peer stands only if the archive has nothing that its log lacks. So a longer log lacks nothing either. */
-    private void takePeersAnswer(Replica replica) {
-        if (awaitsStore(replica)) {
+    /** The peer may stand only on an operator's word, which does not count for a folder that is known to be a copy. */
+    @Override
+    public void takePeersAnswer(Replica replica) {
+        if (awaitsStore(replica) && !isOutdated(replica)) {
             Search answered = new Search(loop.now());
+            answered.isPeers = true;
             answered.found = List.of();
             answered.answeredAt = loop.now();
             ofRestarted.put(replica, answered);
@@ -133,7 +169,8 @@ final class OutdatedLogs {
     }
 
     /** While the store gives no answer, only a data folder that is known to be a copy is taken to be behind it. */
-    private boolean isOutdated(Replica replica) {
+    @Override
+    public boolean isOutdated(Replica replica) {
         Search search = isRecovered(replica) ? null : ofRestarted.get(replica);
         return search != null && (search.found != null
                 ? lacksAny(replica, search.found)
@@ -177,6 +214,7 @@ final class OutdatedLogs {
     void archiveMoved() {
         ofRestarted.clear();
         ofLeaders.clear();
+        directory.forget();
     }
 
     void eachSecond() {
@@ -185,7 +223,8 @@ final class OutdatedLogs {
             HostedShard shard = set.get(replica.shard());
             return shard == null || !shard.replica.equals(replica) || isRecovered(replica);
         });
-        ofRestarted.keySet().forEach(replica -> set.timers.markDue(replica.shard()));
+        wakeRestarted();
+        directory.expire(ANSWER_NANOS);
         ofRestarted.entrySet().removeIf(each -> each.getValue().found != null
                 && loop.now() - each.getValue().answeredAt > ANSWER_NANOS && !isOutdated(each.getKey()));
         gate = null;

@@ -59,6 +59,17 @@ final class Sequels {
                 : inLog;
     }
 
+    /** For the node's copy of the directory, which is in this history. */
+    Sequels(Loop loop, Proofs proofs, RecoveryRecord history) {
+        directory = loop.directory;
+        this.proofs = proofs;
+        shard = Shards.DIRECTORY;
+        this.history = history;
+        historyOfCommit = history.id();
+        committed = directory.position();
+        archived = null;
+    }
+
     /** Throws {@link StoreException} unless the store has answered. What fails the gate proves nothing, and hides nothing. */
     List<Sequel> find(StoreGate gate) {
         Catalog catalog = gate.catalog();

@@ -9,6 +9,7 @@ import dev.hawser.engine.loop.Loop;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ public final class Publisher {
     /** Whether the store lists a certificate of a shard past an index. It waits for the store. */
     public boolean listsPast(int shard, long index) {
         return catalog().certificates(shard).limit(1).anyMatch(newest -> Catalog.through(newest) > index);
+    }
+
+    /** See {@link DirectorySync#history}. */
+    public RecoveryRecord history() {
+        return sync.history();
     }
 
     /** The archive must have been set. */

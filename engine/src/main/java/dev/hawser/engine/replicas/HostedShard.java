@@ -259,7 +259,7 @@ public final class HostedShard implements Observer {
         }
         String trouble = isJoining()
                 ? "this node is still copying " + ReplicaDiagnosis.name(id)
-                : ReplicaDiagnosis.of(replica, set.host.isOutdated(replica), set.host.awaitsArchive(replica),
+                : ReplicaDiagnosis.of(replica, set.host.isOutdated(replica), set.host.comparison(),
                         set.failureDetector);
         return trouble.isEmpty() && audit.barsAnswers()
                 ? "this node waits for a majority to confirm its copy of " + ReplicaDiagnosis.name(id)

@@ -18,7 +18,7 @@ public final class ReplicaDiagnosis {
     }
 
     /** Empty if the replica is recovered and led. */
-    public static String of(Replica replica, boolean outdated, boolean awaitsArchive, FailureDetector failureDetector) {
+    public static String of(Replica replica, boolean outdated, ArchiveComparison archive, FailureDetector failureDetector) {
         RecoveryStatus recoveryStatus = replica.incarnation().recoveryStatus();
         String name = name(replica.shard());
         if (replica.isLed() && (recoveryStatus == RecoveryStatus.RECOVERED || !replica.leads())) {
@@ -48,7 +48,10 @@ public final class ReplicaDiagnosis {
         if (outdated) {
             return name + " has no leader, and cannot go on from this node's copy; `hawser status` says what it needs";
         }
-        if (awaitsArchive) {
+        if (archive.awaitsOrders(replica)) {
+            return name + " waits, since the archive has orders that this node's directory lacks; see `hawser status`";
+        }
+        if (archive.awaitsStore(replica)) {
             return name
                     + " waits for the archive's store, which alone can show whether the disks of its restarted members are"
                     + " current; see `hawser status`";

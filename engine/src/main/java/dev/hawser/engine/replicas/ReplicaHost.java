@@ -41,10 +41,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -80,12 +80,10 @@ public final class ReplicaHost implements Host, Peers {
     private long stallLoggedAt;
     private Consumer<Backlog> baseOffers = _ -> {};
     private IntPredicate leaversMayGo = _ -> false;
-    private Predicate<Replica> archiveAllows = _ -> true;
+    private @Nullable ArchiveComparison comparison;
+    private Consumer<Consumer<Boolean>> directoryReads = current -> current.accept(false);
     private boolean withoutArchive;
     private boolean mayFound;
-    private Consumer<Replica> clearedByPeer = _ -> {};
-    private Predicate<Replica> awaitingArchive = _ -> false;
-    private Predicate<Replica> behindArchive = _ -> false;
 
     public ReplicaHost(Loop loop, ShardTable hosted, Flusher flusher, FailureDetector failureDetector, CatchUp catchUp,
             Linger linger) {
@@ -263,14 +261,14 @@ public final class ReplicaHost implements Host, Peers {
     @Override
     public boolean mayGoOnFrom(Replica replica) {
         return (mayFound || replica.shard() == Shards.DIRECTORY || !replica.isFounding())
-                && archiveAllows.test(replica);
+                && comparison().mayStand(replica);
     }
 
     @Override
     public void standsOnPartOf(Replica replica, long directoryVersion) {
         // Below that level it may be of a release that stands without an answer. With an older directory it may know of no archive.
         if (loop.directory.level() >= Build.FIFTH_LEVEL && directoryVersion == loop.directory.version()) {
-            clearedByPeer.accept(replica);
+            comparison().takePeersAnswer(replica);
         }
     }
 
@@ -284,22 +282,31 @@ public final class ReplicaHost implements Host, Peers {
         mayFound = true;
     }
 
-    public void compareWithArchiveBy(Predicate<Replica> mayStand, Predicate<Replica> isOutdated,
-            Predicate<Replica> awaitsStore, Consumer<Replica> onPeersAnswer) {
-        clearedByPeer = onPeersAnswer;
-        archiveAllows = mayStand;
-        behindArchive = isOutdated;
-        awaitingArchive = awaitsStore;
+    public void compareWithArchiveBy(ArchiveComparison archive) {
+        comparison = archive;
+    }
+
+    ArchiveComparison comparison() {
+        return Objects.requireNonNull(comparison);
+    }
+
+    public void confirmDirectoryBy(Consumer<Consumer<Boolean>> reads) {
+        directoryReads = reads;
+    }
+
+    /** Tells whether this node's copy has all that the directory had committed before the call. */
+    public void confirmDirectory(Consumer<Boolean> current) {
+        directoryReads.accept(current);
     }
 
     /** Whether this replica has restarted, and lacks what the archive has. */
     public boolean isBehindArchive(Replica replica) {
-        return behindArchive.test(replica);
+        return comparison().isOutdated(replica);
     }
 
     /** Whether this replica has restarted, and does not stand because the archive's store gives no answer. */
     public boolean awaitsArchive(Replica replica) {
-        return awaitingArchive.test(replica);
+        return comparison().awaitsStore(replica);
     }
 
     /** An operator's word that this disk lacks nothing that the archive has. */
@@ -313,7 +320,7 @@ public final class ReplicaHost implements Host, Peers {
 
     /** Whether a shard cannot go on from this replica's log without a recovery. */
     public boolean isOutdated(Replica replica) {
-        return Eligibility.isOutdated(replica) || behindArchive.test(replica);
+        return Eligibility.isOutdated(replica) || isBehindArchive(replica);
     }
 
     @Override

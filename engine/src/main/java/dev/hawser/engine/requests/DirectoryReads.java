@@ -55,6 +55,7 @@ public final class DirectoryReads {
         this.shards = shards;
         this.flusher = flusher;
         loop = shards.loop;
+        shards.host.confirmDirectoryBy(this::await);
     }
 
     /** Gives true once the copy has all that was committed before now, or false if that cannot be shown in time. */

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
-import dev.hawser.api.Reply;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.MemoryStore;
@@ -21,7 +20,6 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
-import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -186,7 +184,6 @@ class PutBackTest {
         });
     }
 
-    /** See {@code journal/bugs/d13-put-back-loses-holds.md}. */
     @Test
     void aShardApartFromTheDirectoryServesNoKeyThatTheArchiveRevokes() {
         Archiving.playArchived((s, archivist) -> {
@@ -199,9 +196,9 @@ class PutBackTest {
             archivist.flushAll();
             putBack.run();
             s.run(10 * SECOND);
-            String symptom = "the revoked key writes";
-            KnownBug.shows(symptom, () -> assertTrue(Archiving.members(s).stream()
-                    .noneMatch(node -> s.ask(node, s.newAppend()) instanceof Reply.Appended), symptom));
+            Archiving.members(s).forEach(node -> assertTrue(Stage
+                    .assertRefused(s.ask(node, s.newAppend()), ErrorCode.UNAVAILABLE).message().contains("has orders")));
+            assertWaits(s, 0);
             s.endsDown();
         });
     }
