@@ -1,6 +1,7 @@
 package dev.hawser.engine.directory;
 
 import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Reports;
 import dev.hawser.engine.loop.Flusher;
 import dev.hawser.engine.loop.Loop;
@@ -63,6 +64,7 @@ public final class Foundings {
     private void onAnswer(boolean isCurrent) {
         if (isCurrent && answeredAt == null) {
             answeredAt = loop.now();
+            loseUnrecordedShards();
         }
         // A new cluster's first order raises its level. A shard that began before that would serve, and then pause for its record.
         hasAsked = isCurrent && (loop.directory.level() > Build.FIRST_LEVEL || loop.directory.tenantCount() > 0
@@ -71,6 +73,16 @@ public final class Foundings {
             loseKnownShards().forEach(shard -> shards.timers.markDue(shard.id));
             shards.host.allowFounding();
         }
+    }
+
+    /** A cluster that had tenants below the fifth level may lack the record. So any shard that had one before this start counts as begun. */
+    private void loseUnrecordedShards() {
+        Directory directory = loop.directory;
+        shards.all().stream()
+                .filter(shard -> shard.id != Shards.DIRECTORY && shard.replica.isFounding()
+                        && directory.eras().term() == 0 && !directory.awaitsFounding(shard.id)
+                        && directory.tenants().stream().anyMatch(tenant -> tenant.shards().contains(shard.id)))
+                .toList().forEach(shard -> shards.restart(shard, HardState.LOST));
     }
 
     /** Returns the replicas that stay blank. */

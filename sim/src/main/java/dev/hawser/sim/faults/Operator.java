@@ -6,6 +6,7 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import dev.hawser.api.KeyRank;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.BearerKey;
 import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Access;
@@ -34,7 +35,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Holds the authority's key, and gives orders as the command line does: again and again until they are recorded. */
 public final class Operator {
@@ -43,6 +46,8 @@ public final class Operator {
     private final World world;
     private final Dice dice;
     private int waiting;
+    /** The order that raises the level to the fifth, if no other is ahead of it. */
+    private @Nullable Id128 firstRaise;
     private int lastNode;
     private Roster roster;
 
@@ -90,12 +95,20 @@ public final class Operator {
         for (Boot boot : world.network.running()) {
             Replica replica = boot.engine().replica(DIRECTORY);
             // One copy at a time: each would otherwise wait in the leader's log for a majority.
-            if (replica != null && replica.takesProposals() && !boot.isPaused()
+            if (replica != null && replica.takesProposals() && !boot.isPaused() && !comesTooEarly(command)
                     && replica.log().last().index() <= boot.engine().directory().version()) {
                 boot.engine().submit(sign(command));
             }
         }
         world.scheduler.after(RETRY, () -> submit(command, then));
+    }
+
+    /** Only an earlier release founds a cluster below the fifth level. Its shards had begun before this one ran. */
+    private boolean comesTooEarly(SignedCommand command) {
+        Directory directory = world.history.directory();
+        return directory.level() < Build.FIFTH_LEVEL && (firstRaise == null || directory.outcome(firstRaise) != null)
+                && command.changes().stream().anyMatch(Change.CreateTenant.class::isInstance)
+                && IntStream.range(0, world.shape.shards()).anyMatch(shard -> world.history.log(shard).isEmpty());
     }
 
     public byte[] sign(SignedCommand command) {
@@ -137,6 +150,9 @@ public final class Operator {
         Id128 id = Id128.random(dice);
         Hash statement = Change.RaiseLevel.digest(world.cluster(), id, level);
         List<Seal> consents = world.machines().stream().map(machine -> machine.signer().seal(statement)).toList();
+        if (waiting == 0 && level >= Build.FIFTH_LEVEL) {
+            firstRaise = id;
+        }
         waiting++;
         submit(new SignedCommand(id, "operator", 0, List.of(new Change.RaiseLevel(level, consents))), _ -> {});
     }

@@ -24,6 +24,7 @@ import dev.hawser.sim.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The manual's recoveries, after a majority's disks are emptied or put back. Each play ends with an order and an append. */
@@ -237,9 +238,9 @@ class LostMajorityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aShardWhoseMembersAreAllRebuiltWaitsForARecovery(boolean areCutOff) {
-        Stage.play(Shape.plain(6, 3, 1), s -> {
+    @CsvSource({"5, false", "5, true", "4, false", "4, true"})
+    void aShardWhoseMembersAreAllRebuiltWaitsForARecovery(int level, boolean areCutOff) {
+        Stage.playAtLevel(level, Shape.plain(6, 3, 1), s -> {
             List<Machine> rebuilt = List.of(s.a, s.b, s.c);
             s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.getLast()));
             s.recover();
