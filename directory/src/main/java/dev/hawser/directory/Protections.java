@@ -6,27 +6,60 @@ import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The orders that a put-back must not give up, though it gives up every other. */
 public final class Protections {
+    /** In the order in which they are applied. */
+    private static final List<Class<? extends Change>> KINDS = List.of(Change.IssueCredential.class,
+            Change.RevokeCredential.class, Change.CreateTenant.class, Change.PlaceHold.class, Change.SetFrozen.class,
+            Change.DeleteTenant.class);
+
     private Protections() {}
+
+    /**
+     * Some of those that a copy of this version {@linkplain #lackedBy lacks}, by the ids of their orders. Each kind has its own, since an order is
+     * refused as a whole. Each run from the same copies gives the same ids, so a node that has kept an interrupted run's cannot give them again.
+     */
+    public static SequencedMap<Id128, List<Change>> inOrders(List<Change> lacking, long version,
+            Supplier<Id128> newIds) {
+        SequencedMap<Id128, List<Change>> orders = new LinkedHashMap<>();
+        for (Class<? extends Change> kind : KINDS) {
+            orders.put(
+                    Id128.of(Sha256.of(
+                            new WireWriter().string("kept by a put-back").number(KINDS.indexOf(kind)).number(version))),
+                    lacking.stream().filter(kind::isInstance).map(change -> switch (change) {
+                        case Change.CreateTenant lost ->
+                            new Change.CreateTenant(lost.name(), newIds.get(), lost.width(),
+                                    lost.bytesPerSecond(), lost.keyDelimiter());
+                        case Change.IssueCredential _ -> standIn(newIds.get());
+                        default -> change;
+                    }).toList());
+        }
+        orders.values().removeIf(List::isEmpty);
+        return orders;
+    }
 
     public static boolean isOne(Change change) {
         return change instanceof Change.RevokeCredential || change instanceof Change.PlaceHold;
     }
 
     /**
-     * What any of the other histories has in force, and {@code kept} lacks. The caller draws the ids that are zero. A held tenant that is
+     * What any of the other histories has in force, and {@code kept} lacks. Its ids are zero until it is {@link #inOrders}. A held tenant that is
      * lost is made again, since a purge goes by a hold's name. Freezes and deletions count only in a history that goes on from
      * {@code kept}: it may have undone those of any other.
      */

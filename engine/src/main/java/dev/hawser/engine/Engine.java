@@ -37,6 +37,7 @@ import dev.hawser.engine.recovery.LostTenants;
 import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.engine.removals.Approvals;
 import dev.hawser.engine.removals.Enforcer;
+import dev.hawser.engine.removals.ErasureKeeper;
 import dev.hawser.engine.removals.PurgeLog;
 import dev.hawser.engine.removals.RemovalFlushes;
 import dev.hawser.engine.removals.Stopwatches;
@@ -110,6 +111,7 @@ public final class Engine {
     private final Archiver archiver;
     private final Stopwatches stopwatches;
     private final Enforcer enforcer;
+    private final ErasureKeeper erasureKeeper;
     private final PurgeLog purgeLog;
     private final Inbound inbound;
     private final Vouching vouching;
@@ -159,6 +161,7 @@ public final class Engine {
         Approvals approvals = new Approvals(shards, stopwatches,
                 then -> directoryReads.await(current -> then.accept(current && isCurrent())));
         enforcer = new Enforcer(shards, approvals, stopwatches);
+        erasureKeeper = new ErasureKeeper(shards, approvals);
         purgeLog = new PurgeLog(loop, approvals);
         requestHandler = new RequestHandler(loop, shards, freshness, directoryReads, lostTenants, approvals,
                 new RemovalFlushes(shards, shard -> archiveFlush(shard, Archiver.Depth.EVENTS)));
@@ -230,6 +233,7 @@ public final class Engine {
             rollCalls.eachSecond();
             archiver.eachSecond();
             enforcer.eachSecond();
+            erasureKeeper.eachSecond();
             vouching.eachSecond();
             recoveries.eachSecond();
             polls.eachSecond();

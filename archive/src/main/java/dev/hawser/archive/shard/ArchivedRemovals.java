@@ -1,10 +1,20 @@
 package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.table.Row;
+import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.Table;
+import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Remains;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** The removals that a certified base proves. A question may need its heads, and so throw as their source does. */
 public record ArchivedRemovals(Base base, PageReader heads) implements Coverage {
@@ -17,5 +27,24 @@ public record ArchivedRemovals(Base base, PageReader heads) implements Coverage 
                             return head != null && head.isErased();
                         })
                 .leaves(tenantId, stream, index);
+    }
+
+    /** The erasures of streams in the entries after an index, in their order. It reads every table of heads that is newer. */
+    public List<Removal> erasuresAfter(Hash cluster, long index) {
+        SortedSet<Long> places = new TreeSet<>();
+        for (Table table : base.heads().stream().filter(each -> each.lastIndex() > index).toList()) {
+            for (Iterator<Row> rows = Tables.scan(heads, table, Keys.head(Id128.ZERO)); rows.hasNext();) {
+                Row row = rows.next();
+                if (!Keys.isHead(row.key())) {
+                    break;
+                }
+                StreamHead head = StreamHead.decode(row.value());
+                if (head.isErased() && head.index() > index) {
+                    places.add(head.index());
+                }
+            }
+        }
+        ArchivedLog log = new ArchivedLog(cluster, base, heads, heads);
+        return places.stream().map(place -> (Removal) ((RulingEntry) log.entry(place).body()).ruling()).toList();
     }
 }

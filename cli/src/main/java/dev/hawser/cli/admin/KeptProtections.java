@@ -9,9 +9,6 @@ import dev.hawser.directory.Protections;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.crypto.Sha256;
-import dev.hawser.protocol.ids.Id128;
-import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,40 +19,23 @@ import java.util.List;
  */
 record KeptProtections(List<SignedCommand> orders) {
     static final KeptProtections NONE = new KeptProtections(List.of());
-    /** In the order in which they are applied. */
-    private static final List<Class<? extends Change>> KINDS = List.of(Change.IssueCredential.class,
-            Change.RevokeCredential.class, Change.CreateTenant.class, Change.PlaceHold.class, Change.SetFrozen.class,
-            Change.DeleteTenant.class);
 
     static KeptProtections handOver(Admin admin, ClusterStatus status, List<Change> lacking, Terminal terminal) {
         List<Change> changes = new ArrayList<>(lacking);
         changes.removeAll(unconfirmedDeletions(admin, status, lacking, terminal));
-        changes.replaceAll(change -> switch (change) {
-            case Change.CreateTenant lost -> new Change.CreateTenant(lost.name(), Admin.newOrderId(), lost.width(),
-                    lost.bytesPerSecond(), lost.keyDelimiter());
-            case Change.IssueCredential _ -> Protections.standIn(Admin.newOrderId());
-            default -> change;
-        });
         if (changes.remove(new Change.RevokeCredential(Provisioning.credentialId(admin.profile().key())))) {
             terminal.note("hawser: this profile's key was revoked after the copies, and works again. Replace it first,"
                     + " with `hawser keys recover`.");
         }
-        // Apart, since an order is refused as a whole. Undated, since the nodes may be down for longer than an order lasts.
-        List<SignedCommand> orders = KINDS.stream()
-                .map(kind -> Admin.draft(idOf(kind, status), changes.stream().filter(kind::isInstance).toList()))
-                .filter(order -> !order.changes().isEmpty()).map(order -> order.datedAt(0)).toList();
+        // Undated, since the nodes may be down for longer than an order lasts.
+        List<SignedCommand> orders = Protections.inOrders(changes, status.directory().version(), Admin::newOrderId)
+                .entrySet().stream().map(order -> Admin.draft(order.getKey(), order.getValue()).datedAt(0)).toList();
         if (!orders.isEmpty()) {
             Authority authority = admin.authority();
             new RecoveryCalls(admin).requireOrders(status.reports().keySet(), orders.stream()
                     .map(order -> order.sign(admin.cluster(), authority.epoch(), authority.signingKey())).toList());
         }
         return new KeptProtections(orders);
-    }
-
-    /** The same in each run from the same copies, so that a node which has kept an interrupted run's orders cannot give them again. */
-    private static Id128 idOf(Class<? extends Change> kind, ClusterStatus status) {
-        return Id128.of(Sha256.of(new WireWriter().string("kept by a put-back").number(KINDS.indexOf(kind))
-                .number(status.directory().version())));
     }
 
     /** The other orders can be undone, so one node's word will do for them. */

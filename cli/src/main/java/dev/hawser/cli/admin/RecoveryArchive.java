@@ -13,6 +13,7 @@ import dev.hawser.client.HawserException;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -23,16 +24,20 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The archive's recovery records, by way of the nodes with the best copy of the directory. Without an archive there are none. */
 final class RecoveryArchive {
@@ -121,11 +126,42 @@ final class RecoveryArchive {
                     isEarlier.put(shard,
                             copy -> purge == null
                                     ? copy.commit() < end
-                                    : !purge.isIn(copy.history(), copy.last(), copy.commit()));
+                                    : copy.isBefore(purge));
                 }
             }
         }
         return isEarlier;
+    }
+
+    /** Those that a copy may lack, as one node finds them. */
+    Set<Removal> laterErasures(LogCopy copy) {
+        return erasures(copy, body -> call(RecoveryArchiveOperations.ERASURES, body));
+    }
+
+    /** The same from these nodes and the usual ones, without those that cannot use the archive. */
+    List<Set<Removal>> laterErasures(LogCopy copy, Collection<Integer> asked) {
+        return Stream.concat(asked.stream(), nodes.stream()).distinct()
+                .gather(Gatherers.mapConcurrent(Shards.MAX_MEMBERS, node -> {
+                    try {
+                        return Optional
+                                .of(erasures(copy,
+                                        body -> client.call(node, RecoveryArchiveOperations.ERASURES, body)));
+                    } catch (HawserException _) {
+                        return Optional.<Set<Removal>>empty();
+                    }
+                })).flatMap(Optional::stream).toList();
+    }
+
+    private static Set<Removal> erasures(LogCopy copy, UnaryOperator<byte[]> call) {
+        int most = RecoveryArchiveOperations.ERASURES_PER_CALL;
+        Set<Removal> found = new LinkedHashSet<>();
+        for (int skipped = 0; found.size() == skipped; skipped += most) {
+            WireWriter body = new WireWriter();
+            copy.write(body);
+            found.addAll(WireReader.leading(call.apply(body.number(skipped).toBytes()),
+                    in -> in.list(most, Removal::read)));
+        }
+        return found;
     }
 
     private Map<Integer, Long> indexes(String operation, List<Integer> shards) {

@@ -8,9 +8,11 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.engine.recovery.DirectoryCopy;
 import dev.hawser.engine.recovery.LogCopy;
+import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.node.operations.RecoveryOperations;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -23,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 
 /** The command's side of {@link RecoveryOperations}. */
 record RecoveryCalls(Admin admin) {
@@ -44,6 +47,23 @@ record RecoveryCalls(Admin admin) {
                 _ -> new WireWriter().i64(0).list(List.<Integer>of(), Shards::write).list(orders,
                         (order, out) -> out.bytes(order)),
                 _ -> true);
+    }
+
+    /** Has the nodes' halted replicas answer nobody until the shard has these erasures, which its next leader makes. */
+    void requireErasures(Collection<Integer> nodes, int shard, List<Removal> erasures) {
+        erasures.stream().gather(Gatherers.windowFixed(RecoveryArchiveOperations.ERASURES_PER_CALL))
+                .forEach(some -> fromAll(nodes, RecoveryOperations.KEEP_ERASURES,
+                        _ -> Shards.write(shard, new WireWriter()).list(some, Removal::write), _ -> true));
+    }
+
+    /** The shards for which any of these nodes still waits for those. One that does not answer serves nobody either. */
+    List<Integer> lackingErasures(Collection<Integer> nodes) {
+        return Admin
+                .await(Answers.of(nodes,
+                        node -> admin.client().callAsync(node, RecoveryOperations.LACKING_ERASURES, new byte[0])
+                                .thenApply(reply -> WireReader.leading(reply,
+                                        in -> in.list(Integer.MAX_VALUE, Shards::read)))))
+                .given().values().stream().flatMap(List::stream).distinct().sorted().toList();
     }
 
     Map<Integer, DirectoryCopy> directoryCopies(Collection<Integer> nodes) {

@@ -8,7 +8,6 @@ import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.admin.ShardStatus;
 import dev.hawser.admin.pki.Authority;
-import dev.hawser.admin.pki.LastArchiveFile;
 import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
@@ -18,7 +17,6 @@ import dev.hawser.directory.topology.Roster;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.io.IOException;
@@ -51,9 +49,6 @@ final class Salvage {
     private static final int SHARDS_AT_ONCE = 256;
     /** While its members join the new history, a shard looks as if it needed an operator. */
     private static final Duration SETTLING = Duration.ofSeconds(20);
-    /** Such a copy would bring removed events back, and the purge has deleted the heads that its next volume needs. */
-    private static final String BEFORE_A_PURGE = "from before the last `hawser archive purge`. The archive has more, so restore the"
-            + " cluster from it with `hawser cluster restore`";
     private static final SecureRandom RANDOM = new SecureRandom();
 
     /**
@@ -95,6 +90,7 @@ final class Salvage {
     private final Terminal terminal;
     private final Consent consent;
     private final LossConsent loss;
+    private final ArchiveDuties archive;
     private final Deadline deadline;
     /** One name serves every shard, which keeps short a cursor that spans them. */
     private final Id128 history = Id128.random(RANDOM);
@@ -107,7 +103,6 @@ final class Salvage {
     /** Whether {@code --from} answers a question about some shards, and so is not meant for the others. */
     private boolean choiceWasAsked;
     private boolean warned;
-    private boolean storeIsSilent;
     private Admin admin;
     private ClusterStatus status;
 
@@ -120,6 +115,7 @@ final class Salvage {
         this.consent = consent;
         loss = consent.loss;
         this.profile = profile;
+        archive = new ArchiveDuties(() -> this.admin, () -> this.status, terminal, consent.withoutArchive);
         deadline = new Deadline(patience);
     }
 
@@ -133,14 +129,17 @@ final class Salvage {
         choiceWasAsked = !consent.from.isEmpty() && anyNeedsAChoice();
         if (directoryIsDue || status.shard(Shards.DIRECTORY).serving()) {
             // Before any bundle is changed.
-            var _ = archived(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
+            var _ = archive.recoveries(directoryIsDue ? List.of(Shards.DIRECTORY) : List.of());
             if (directoryIsDue) {
-                heedLaterOrders();
+                LaterOrders later = archive.laterOrders();
+                archivedNodes = later.nodes();
+                var _ = requireEveryNode();
+                archive.requireLastPlace(later);
             }
             if (loss.putBack()) {
                 requireCopiesFromAfterPurges();
             } else if (directoryIsDue && !consent.dryRun) {
-                keepArchivedOrders();
+                archive.takeOrders();
             }
             status = new DirectoryAlignment(admin, terminal, directoryIsDue ? consent.from : List.of(), loss.putBack(),
                     consent.dryRun).align(status, nodes);
@@ -177,47 +176,10 @@ final class Salvage {
         return new RosterCheck(admin, status, loss, consent.withoutRoster).require(archivedNodes);
     }
 
-    /** A place that the archive has left may look whole, and would pass every check that follows. */
-    private void heedLaterOrders() throws IOException {
-        LaterOrders later = whyNoLaterOrders() == null ? laterOrders() : LaterOrders.NONE;
-        archivedNodes = later.nodes();
-        var _ = requireEveryNode();
-        LastArchiveFile file = admin.secrets().lastArchive(admin.cluster());
-        ArchiveLocation last = file.load();
-        ArchiveLocation known = ArchiveSummary.of(status).location();
-        if (last == null || last.isSamePlaceAs(known) || later.places().stream().anyMatch(last::isSamePlaceAs)) {
-            return;
-        }
-        String lacks = "the archive was last set to " + last + ", and the nodes' directory "
-                + (known == null ? "knows of none" : "has it at " + known + ", which lacks that order");
-        if (!consent.withoutArchive) {
-            throw CliException.failed("nothing was recovered, since " + lacks + ". Later holds, revocations and purges"
-                    + " would be missed. "
-                    + (known == null ? "Restore the cluster from it" : "Make the old place a copy of the new one")
-                    + ", or add --without-archive. If that `archive set` never took effect, delete " + file.path());
-        }
-        terminal.note(
-                "hawser: " + lacks + ". Repeat `hawser archive set`, and every later hold, revocation and removal.");
-    }
-
-    private @Nullable String whyNoLaterOrders() {
-        if (status.reports().values().stream().anyMatch(node -> node.version().newestLevel() < Build.FIFTH_LEVEL)) {
-            return "some nodes run an earlier release";
-        }
-        return ArchiveSummary.of(status).location() == null || skipsArchive() ? "no archive is used" : null;
-    }
-
-    private LaterOrders laterOrders() {
-        try {
-            return new RecoveryArchive(admin, status).laterOrders();
-        } catch (CliException failure) {
-            throw storeIsDown(failure);
-        }
-    }
-
     /** Before the directory is recovered, since a restore needs its later orders. */
     private void requireCopiesFromAfterPurges() {
-        Map<Integer, Predicate<LogCopy>> purges = purges(status.shards().stream().map(ShardStatus::id).toList());
+        Map<Integer, Predicate<LogCopy>> purges = archive
+                .purges(status.shards().stream().map(ShardStatus::id).toList());
         List<Integer> purged = List.copyOf(purges.keySet());
         Map<Integer, Map<Integer, LogCopy>> copies = new RecoveryCalls(admin).copies(holders(purged), purged);
         List<Integer> early = purged.stream()
@@ -226,45 +188,9 @@ final class Salvage {
                 .toList();
         if (!early.isEmpty()) {
             throw CliException.failed(
-                    "nothing was recovered, since the copies of " + Names.shards(early) + " are " + BEFORE_A_PURGE);
+                    "nothing was recovered, since the copies of " + Names.shards(early) + " are "
+                            + RecoveryPlan.BEFORE_A_PURGE);
         }
-    }
-
-    /** What a store that answers shows is heeded, whatever the operator would do without it. */
-    private boolean skipsArchive() {
-        storeIsSilent = storeIsSilent || (consent.withoutArchive && !new RecoveryArchive(admin, status).answers());
-        return storeIsSilent;
-    }
-
-    private Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
-        try {
-            return skipsArchive() ? Map.of() : new RecoveryArchive(admin, status).purges(shards);
-        } catch (CliException failure) {
-            throw storeIsDown(failure);
-        }
-    }
-
-    /** The archive gets each order within seconds, so with it hardly any move or revocation is given up. */
-    private void keepArchivedOrders() {
-        String trouble = skipsArchive() || ArchiveSummary.of(status).location() == null
-                ? "no archive is used"
-                : new RecoveryArchive(admin, status).takeOrders();
-        if (!trouble.isEmpty()) {
-            terminal.note("Orders that no running node has are lost, since " + trouble
-                    + ". Check with `hawser audit` that your last revocations are in force.");
-        }
-    }
-
-    private KeptProtections keepProtections() {
-        String unread = whyNoLaterOrders();
-        LaterOrders later = unread == null ? laterOrders() : LaterOrders.NONE;
-        if (!later.damage().isEmpty() && !consent.withoutArchive) {
-            throw storeIsDown(CliException.failed(later.damage()));
-        } else if (unread != null || !later.damage().isEmpty()) {
-            terminal.note("hawser: holds and revocations from after the copies may be lost, since "
-                    + Objects.requireNonNullElse(unread, later.damage()) + ". Repeat them first.");
-        }
-        return KeptProtections.handOver(admin, status, later.protections(), terminal);
     }
 
     private List<RecoveryRecord> recoverAll() throws IOException, InterruptedException {
@@ -276,7 +202,7 @@ final class Salvage {
         }
         if (isDue(status.shard(Shards.DIRECTORY))) {
             admin.secrets().addToRoster(admin.cluster(), consent.dryRun ? Roster.EMPTY : afterwards);
-            KeptProtections kept = loss.putBack() && !consent.dryRun ? keepProtections() : KeptProtections.NONE;
+            KeptProtections kept = loss.putBack() && !consent.dryRun ? archive.keepProtections() : KeptProtections.NONE;
             recover(List.of(Shards.DIRECTORY));
             if (!made.isEmpty()) {
                 // Any later move has been given up.
@@ -298,6 +224,9 @@ final class Salvage {
             recoverDue(again);
         }
         awaitServing(loss::concerns);
+        if (!consent.dryRun) {
+            KeptErasures.await(admin, status, left.keySet(), deadline, terminal);
+        }
         if (!consent.dryRun && !(status.shard(Shards.DIRECTORY).serving()
                 && admin.record(new Change.Remark("accept the loss on " + Names.nodes(loss.lost()))))) {
             terminal.note(AdminCommand.UNLISTED);
@@ -344,7 +273,7 @@ final class Salvage {
     private void recover(List<Integer> due) throws InterruptedException {
         RecoveryCalls calls = new RecoveryCalls(admin);
         RosterCheck.requireThisRelease(status, holders(due));
-        Map<Integer, Predicate<LogCopy>> purges = purges(due);
+        Map<Integer, Predicate<LogCopy>> purges = archive.purges(due);
         List<RecoveryPlan> plans = withoutLostMoves(plan(due, calls.copies(holders(due), due), purges));
         List<Integer> shards = plans.stream().map(RecoveryPlan::shard).toList();
         if (!warned && !shards.isEmpty()
@@ -354,12 +283,13 @@ final class Salvage {
                     "The cluster is below level 4, but a recovery ends the way back: the release before refuses the"
                             + " data folders of the nodes that take part.");
         }
-        Map<Integer, List<RecoveryRecord>> archived = archived(shards);
-        Map<Integer, Long> ends = skipsArchive() ? Map.of() : new RecoveryArchive(admin, status).ends(shards);
+        Map<Integer, List<RecoveryRecord>> archived = archive.recoveries(shards);
+        Map<Integer, Long> ends = archive.ends(shards);
         if (consent.dryRun || shards.isEmpty()) {
             report(plans, ends, null);
             return;
         }
+        Map<Integer, KeptErasures> erasures = archive.erasures(plans, ends);
         // A node that falls silent meanwhile must fail the halt, and not drop out of the choice.
         Set<Integer> nodes = new TreeSet<>(holders(shards));
         reseat(plans.stream().filter(plan -> !plan.canElect()).map(RecoveryPlan::reseating).toList());
@@ -369,9 +299,11 @@ final class Salvage {
         Map<RecoveryRecord, RecoveryPlan> records = new LinkedHashMap<>();
         try {
             for (RecoveryPlan plan : plan(shards, calls.halt(command, nodes, shards), purges)) {
-                if (!plan.lostMoves().isEmpty()) {
+                KeptErasures kept = Objects.requireNonNull(erasures.get(plan.shard()));
+                if (!plan.lostMoves().isEmpty() || !kept.covers(plan)) {
                     left.put(plan.shard(), "its best copy has changed meanwhile; run this again");
                 } else if (plan.canElect()) {
+                    calls.requireErasures(plan.founders(), plan.shard(), kept.erasures());
                     records.put(plan
                             .record(history, !loss.putBack(),
                                     archived.getOrDefault(plan.shard(), List.of()))
@@ -380,7 +312,7 @@ final class Salvage {
                     left.put(plan.shard(), "its best copy is not a member's; run this again once the directory serves");
                 }
             }
-            archive(List.copyOf(records.keySet()));
+            archive.put(List.copyOf(records.keySet()));
         } catch (CliException failure) {
             calls.found(command, nodes, List.of());
             throw failure;
@@ -388,6 +320,7 @@ final class Salvage {
         calls.found(command, nodes, List.copyOf(records.keySet()));
         made.addAll(records.keySet());
         report(records.values(), ends, RecoveryRecord.name(history));
+        records.keySet().forEach(record -> Objects.requireNonNull(erasures.get(record.shard())).report(terminal));
     }
 
     private void report(Collection<RecoveryPlan> plans, Map<Integer, Long> archivedEnds, @Nullable String name) {
@@ -437,11 +370,8 @@ final class Salvage {
                 boolean isChosen = !choiceWasAsked || shard == Shards.DIRECTORY || isRefusedUnchosen(shard, own);
                 RecoveryPlan plan = RecoveryPlan.of(status.topology(), status.eraTerm(), shard, own,
                         isChosen ? consent.from : List.of());
-                if (purges.getOrDefault(shard, _ -> false).test(plan.chosen())) {
-                    left.put(shard, "its best copy is " + BEFORE_A_PURGE);
-                } else {
-                    plans.add(plan);
-                }
+                plan.requireAfter(purges.getOrDefault(shard, _ -> false));
+                plans.add(plan);
             } catch (RecoveryPlan.RefusedException refusal) {
                 left.put(shard, String.valueOf(refusal.getMessage()));
             }
@@ -454,32 +384,6 @@ final class Salvage {
             admin.awaitSpread(admin.order(changes));
             status = admin.survey();
         }
-    }
-
-    private Map<Integer, List<RecoveryRecord>> archived(List<Integer> shards) {
-        try {
-            return skipsArchive() || shards.isEmpty()
-                    ? Map.of()
-                    : new RecoveryArchive(admin, status).known(shards);
-        } catch (CliException failure) {
-            throw storeIsDown(failure);
-        }
-    }
-
-    private void archive(List<RecoveryRecord> records) {
-        try {
-            if (!consent.withoutArchive) {
-                new RecoveryArchive(admin, status).put(records);
-            }
-        } catch (CliException failure) {
-            throw storeIsDown(failure);
-        }
-    }
-
-    private static CliException storeIsDown(CliException failure) {
-        return CliException.failed("the recovery must reach the archive first, and " + failure.getMessage()
-                + ". Mend the store and run this again. Or add --without-archive: until `hawser archive flush` then succeeds,"
-                + " a restore may bring back what was given up");
     }
 
     /** Also for the shards that an earlier run recovered, or that come back by themselves. */

@@ -16,6 +16,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,6 +93,50 @@ class PutBackOrdersTest {
             assertTrue(cluster.ok(PUT_BACK).err().contains("too few nodes"));
             assertFalse(cluster.running(1).engine().directory().rules().isDeleted("acme"));
         }
+    }
+
+    @Test
+    void soAreErasures() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            append(cluster, "user");
+            append(cluster, "kept");
+            Executable putBack = copy(cluster);
+            cluster.ok("stream erase acme user --yes");
+            assertDoesNotThrow(putBack);
+
+            WireWriter lie = new WireWriter().list(List.of(erasure(cluster, "kept")), Removal::write);
+            cluster.misreport(1, RecoveryArchiveOperations.ERASURES, _ -> lie.toBytes());
+            assertTrue(cluster.ok(PUT_BACK).err().contains("Kept from the archive: 1 erasure in shard 0."));
+            cluster.refused("read acme user", "erased");
+            cluster.ok("read acme kept");
+        }
+    }
+
+    @Test
+    void theKeptErasuresOutlastARestart() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            append(cluster, "user");
+            cluster.awaitAtRest();
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                new RecoveryCalls(admin).halt(1, List.of(1, 2, 3), List.of(0));
+                new RecoveryCalls(admin).requireErasures(List.of(1, 2, 3), 0, List.of(erasure(cluster, "user")));
+            }
+            cluster.stop(1, 2, 3);
+            cluster.start(1, 2, 3);
+            cluster.await("the file is gone", () -> Stream.of(cluster.bundle(1).resolve("data").toFile().list())
+                    .noneMatch(name -> name.startsWith("required-erasures")));
+            cluster.refused("read acme user", "erased");
+        }
+    }
+
+    private static void append(OperatedCluster cluster, String stream) {
+        assertEquals(0, cluster.run(cluster.profile, new byte[]{'7'}, "append acme " + stream).exit());
+    }
+
+    private static Removal erasure(OperatedCluster cluster, String stream) {
+        return Removal.ofStream(cluster.running(1).engine().directory().tenant("acme").id(), "acme", stream, "someone");
     }
 
     @Test

@@ -75,7 +75,10 @@ public final class HistoryPolls {
         }
         switch (message) {
             case Message.HistoryQuery query -> {
-                shards.host.send(from, answer(shard, query.id()));
+                // A member that joined now would not know of them, and would serve.
+                if (!shard.lacksErasures()) {
+                    shards.host.send(from, answer(shard, query.id()));
+                }
                 if (loop.directory.hosts(shard.id, from)) {
                     var _ = isOwn(shard, query.history());
                 }

@@ -1,5 +1,6 @@
 package dev.hawser.engine.recovery;
 
+import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
 import dev.hawser.protocol.Shards;
@@ -26,6 +27,10 @@ public record LogCopy(int shard, RecoveryRecord history, RecoveryRecord madeIn, 
         long commit = Math.min(log.committed().index(), replica.history().sharesThrough(log.history()));
         return new LogCopy(replica.shard(), replica.history(), log.history(), log.last(), commit, log.configuration(),
                 log.committedConfiguration().generation(), replica.hardState().lostData());
+    }
+
+    public boolean isBefore(LastPurge purge) {
+        return !purge.isIn(history, last, commit);
     }
 
     public void write(WireWriter out) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
  * @param source the node whose log is chosen
  */
 public record RecoveryPlan(int shard, Placement placement, Map<Integer, LogCopy> copies, int source) {
+    public static final String BEFORE_A_PURGE = "from before the last `hawser archive purge`. The archive has more, so restore the"
+            + " cluster from it with `hawser cluster restore`";
     /** Raft's order of logs. */
     private static final Comparator<LogCopy> BEST_LAST = Comparator.<LogCopy>comparingLong(copy -> copy.last().term())
             .thenComparingLong(copy -> copy.last().index()).thenComparing(copy -> !copy.lostData());
@@ -110,6 +113,13 @@ public record RecoveryPlan(int shard, Placement placement, Map<Integer, LogCopy>
                                 RecoveryRecord.name(copy.getValue().madeIn().id()), copy.getValue().last().index()))
                         .collect(Collectors.joining(", "))
                 + "); add `--from N` to keep node N's");
+    }
+
+    /** An earlier copy would bring removed events back, and the purge has deleted the heads that its next volume needs. */
+    public void requireAfter(Predicate<LogCopy> isBeforeThePurge) throws RefusedException {
+        if (isBeforeThePurge.test(chosen())) {
+            throw new RefusedException("its best copy is " + BEFORE_A_PURGE);
+        }
     }
 
     public LogCopy chosen() {

@@ -8,12 +8,14 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -95,6 +97,17 @@ public final class RecoverySteps {
             halts.put(halted.id, new Halt(command, halted, loop.now()));
         }
         return copies(ids);
+    }
+
+    /** For a halted replica, or at a start. The result completes once the shard has them, and until then its replica answers nobody. */
+    public CompletableFuture<Void> keepErasures(int id, List<Removal> erasures) {
+        CompletableFuture<Void> kept = shards.requiredErasures.add(id, erasures);
+        Stream.ofNullable(shards.get(id)).forEach(HostedShard::changed);
+        return kept;
+    }
+
+    public List<Integer> lackingErasures() {
+        return shards.requiredErasures.shards();
     }
 
     /** Ends a command's halts. Each replica founds its shard's new history, if there is one here. Returns the shards refused. */

@@ -33,7 +33,7 @@ final class Approver {
     /** A removal or a purge is judged only by a directory that is as new as the request, so a withdrawn right or rule is known. */
     void consider(HostedShard shard, Message.ApprovalRequest request, Consumer<Seal> approved,
             Consumer<Reply.Failure> refused) {
-        if (!(request.ruling() instanceof Removal || request.ruling() instanceof PurgeRecord
+        if (isKept(shard, request) || !(request.ruling() instanceof Removal || request.ruling() instanceof PurgeRecord
                 || PurgeOrders.lostName(request.ruling()) != null)) {
             judge(shard, request, approved, refused);
         } else if (waiting == MOST_WAITING) {
@@ -51,14 +51,22 @@ final class Approver {
         }
     }
 
+    /** It was judged in the history that a recovery has given up, so any hold was released or came later. */
+    private boolean isKept(HostedShard shard, Message.ApprovalRequest request) {
+        return shards.requiredErasures.has(shard.id, request.ruling());
+    }
+
     private void judge(HostedShard shard, Message.ApprovalRequest request, Consumer<Seal> approved,
             Consumer<Reply.Failure> refused) {
         // Having committed that control entry, it knows every hold that can be acknowledged before the next.
-        boolean knowsHolds = shard.isAnswering() && request.term() == shard.replica.term()
+        boolean knowsHolds = shard.isSound() && request.term() == shard.replica.term()
                 && request.control() == shard.replica.log().committedControlIndex();
-        Reply.Failure objection = knowsHolds
-                ? new Objections(shards.loop, stopwatches, shard).to(request.ruling(), request.order())
-                : UNSETTLED;
+        Reply.Failure objection = UNSETTLED;
+        if (knowsHolds && isKept(shard, request)) {
+            objection = null;
+        } else if (knowsHolds && shard.isAnswering()) {
+            objection = new Objections(shards.loop, stopwatches, shard).to(request.ruling(), request.order());
+        }
         if (objection == null) {
             shards.host.seal(request.statement(shards.loop.cluster()), approved);
         } else {

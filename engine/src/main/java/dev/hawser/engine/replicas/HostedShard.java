@@ -175,7 +175,7 @@ public final class HostedShard implements Observer {
             if (replica.isLed()) {
                 set.host.succession.led(id);
             }
-            if (answering) {
+            if (isSound()) {
                 set.becameRecovered();
             }
             set.timers.markDue(id);
@@ -184,7 +184,16 @@ public final class HostedShard implements Observer {
     }
 
     private boolean mayAnswer() {
-        return replica.answers() && !audit.barsAnswers();
+        return isSound() && !lacksErasures();
+    }
+
+    /** Whether its log is the shard's, though it may {@linkplain #lacksErasures lack erasures}. */
+    public boolean isSound() {
+        return !dropped && replica.answers() && !audit.barsAnswers();
+    }
+
+    public boolean lacksErasures() {
+        return set.requiredErasures.holdsBack(id);
     }
 
     /** Runs a request that needs this replica to answer: at once, unless a {@link LogAudit} is about to end. */
@@ -261,6 +270,9 @@ public final class HostedShard implements Observer {
                 ? "this node is still copying " + ReplicaDiagnosis.name(id)
                 : ReplicaDiagnosis.of(replica, set.host.isOutdated(replica), set.host.comparison(),
                         set.failureDetector);
+        if (trouble.isEmpty() && lacksErasures()) {
+            return ReplicaDiagnosis.name(id) + " waits for the erasures that its recovery takes from the archive";
+        }
         return trouble.isEmpty() && audit.barsAnswers()
                 ? "this node waits for a majority to confirm its copy of " + ReplicaDiagnosis.name(id)
                         + ", since a member's key has been retired"

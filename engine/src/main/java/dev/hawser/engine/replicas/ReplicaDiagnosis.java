@@ -18,7 +18,8 @@ public final class ReplicaDiagnosis {
     }
 
     /** Empty if the replica is recovered and led. */
-    public static String of(Replica replica, boolean outdated, ArchiveComparison archive, FailureDetector failureDetector) {
+    public static String of(Replica replica, boolean outdated, ArchiveComparison archive,
+            FailureDetector failureDetector) {
         RecoveryStatus recoveryStatus = replica.incarnation().recoveryStatus();
         String name = name(replica.shard());
         if (replica.isLed() && (recoveryStatus == RecoveryStatus.RECOVERED || !replica.leads())) {

@@ -45,6 +45,7 @@ public final class ShardSet implements ShardsView {
     public final Repairs repairs;
     public final FairQueue fairQueue;
     public final FormerReplicas former;
+    public final RequiredErasures requiredErasures = new RequiredErasures();
 
     private final TermAudit termAudit;
     private final BitSet led = new BitSet();

@@ -108,7 +108,7 @@ public final class Appends implements HostedShard.Listener {
     }
 
     private boolean takesProposals() {
-        return shard.row.takesProposals();
+        return shard.row.takesProposals() && !shard.lacksErasures();
     }
 
     private void decidePlain(PendingAppend append) {

@@ -8,13 +8,16 @@ import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.purge.LastPurge;
+import dev.hawser.archive.purge.LaterErasures;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -37,6 +40,8 @@ public final class RecoveryArchiveOperations {
     public static final String ORDERS = "recovery-archived-orders";
     public static final String ENDS = "recovery-archived-ends";
     public static final String PURGES = "recovery-archived-purges";
+    public static final String ERASURES = "recovery-archived-erasures";
+    public static final int ERASURES_PER_CALL = 1000;
     private static final int CALLS_AT_ONCE = 32;
 
     private final Engine engine;
@@ -56,6 +61,8 @@ public final class RecoveryArchiveOperations {
                 (_, call) -> archive.withCatalog(call.body().length == 0 ? archive::takeOrders : archive::laterOrders));
         operations.registerForAuthority(PURGES, (_, call) -> archive
                 .withCatalog(catalog -> archive.purges(archive.gate(catalog), items(call, Shards::read))));
+        operations.registerForAuthority(ERASURES, (_, call) -> archive
+                .withCatalog(catalog -> archive.erasures(archive.gate(catalog), new WireReader(call.body()))));
         operations.registerForAuthority(ENDS,
                 (_, call) -> archive
                         .withCatalog(catalog -> archive.ends(archive.gate(catalog), items(call, Shards::read))));
@@ -112,6 +119,14 @@ public final class RecoveryArchiveOperations {
         return new WireWriter()
                 .list(purges, (purge, out) -> out.number(purge.map(each -> each.end().index()).orElse(0L)))
                 .list(purges, (purge, out) -> out.optional(purge.orElse(null), LastPurge::write)).toBytes();
+    }
+
+    /** One page of those that a copy may lack. */
+    private byte[] erasures(StoreGate gate, WireReader in) {
+        LogCopy copy = LogCopy.read(in);
+        return new WireWriter().list(new LaterErasures(engine.histories().objects(copy.shard()), gate)
+                .after(copy.madeIn(), copy.commit()).stream().skip(in.number()).limit(ERASURES_PER_CALL).toList(),
+                Removal::write).toBytes();
     }
 
     private static byte[] indexes(List<Integer> shards, Function<Integer, Long> ofShard) {

@@ -27,6 +27,8 @@ public final class RecoveryOperations {
     public static final String ACCEPT_LOSS = "recovery-accept-loss";
     public static final String WITHOUT_ARCHIVE = "recovery-without-archive";
     public static final String HALT = "recovery-halt";
+    public static final String KEEP_ERASURES = "recovery-keep-erasures";
+    public static final String LACKING_ERASURES = "recovery-lacking-erasures";
     public static final String FOUND = "recovery-found";
 
     public static final String BUSY = "another command is recovering those shards";
@@ -42,6 +44,14 @@ public final class RecoveryOperations {
     static void register(Engine engine, Path data, Operations operations) throws IOException {
         RecoveryOperations node = new RecoveryOperations(engine, data);
         node.required.resume();
+        KeptErasureFiles erasures = new KeptErasureFiles(engine, data);
+        erasures.resume();
+        operations.registerForAuthority(KEEP_ERASURES, (_, call) -> {
+            erasures.require(call.body());
+            return node.step((_, _) -> {});
+        });
+        operations.registerForAdmins(LACKING_ERASURES,
+                (_, _) -> node.step((recoveries, out) -> out.list(recoveries.lackingErasures(), Shards::write)));
         operations.registerForAdmins(COPIES, (_, call) -> node.copies(new WireReader(call.body())));
         operations.registerForAdmins(DIRECTORY_COPY,
                 (_, _) -> node.step((recoveries, out) -> recoveries.directoryCopy().write(out)));

@@ -294,6 +294,7 @@ public final class Disasters {
             // The operator's word is false, so the shards serve before the command.
             world.network.running().forEach(operator::goOnWithoutArchive);
             flushed.clear();
+            Stream.ofNullable(erasers).forEach(Erasers::forgetAcknowledged);
             if (dice.oneIn(2)) {
                 // Long enough for their logs to grow past old cursors.
                 away.forEach(Machine::start);
@@ -309,6 +310,7 @@ public final class Disasters {
             }
             recover(shard, putsBack, lost, Objects.requireNonNull(before.get(shard)));
         }
+        Stream.ofNullable(erasers).forEach(Erasers::requireHidden);
         flushed.clear();
         unsound.addAll(members);
     }
@@ -347,7 +349,7 @@ public final class Disasters {
         for (int tries = 1; tries <= MOST_COMMANDS; tries++) {
             boolean stumbles = tries <= 2 && dice.oneIn(4);
             Salvager salvager = new Salvager(world, operator, putsBack,
-                    refused ? List.of(longestCopyOf(before).node) : List.of());
+                    refused ? List.of(longestCopyOf(before).node) : List.of()).heeding(catalog);
             Boot paused = tries == 1 && dice.oneIn(2) ? dice.pick(members).boot() : null;
             if (paused != null) {
                 paused.pause(true);

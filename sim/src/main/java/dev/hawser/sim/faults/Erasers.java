@@ -3,14 +3,18 @@ package dev.hawser.sim.faults;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
 import dev.hawser.api.Event;
+import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
 import dev.hawser.sim.checks.GoneIsGone;
 import dev.hawser.sim.checks.OneHistory;
 import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,8 @@ final class Erasers {
     /** The streams from here on are not erased. Each has one marker, so that its events in a lost history are sought too. */
     private int firstOpen;
     private int events;
+    private final Set<String> acknowledged = new TreeSet<>();
+    private final Set<String> shown = new TreeSet<>();
     private @Nullable PurgeCommand paused;
     private boolean goesOn;
 
@@ -51,7 +57,32 @@ final class Erasers {
                         List.of(Event.binary(marker + ++events, "", marker.getBytes(StandardCharsets.UTF_8))));
         Integer shard = world.history.shardOf(request);
         List.copyOf(world.network.running()).stream().filter(boot -> shard != null && boot.leads(shard))
-                .forEach(boot -> world.call(boot, request, _ -> {}));
+                .forEach(boot -> world.call(boot, request, reply -> {
+                    if (reply instanceof Reply.Erased) {
+                        acknowledged.add("s" + stream);
+                    }
+                }));
+    }
+
+    /** For a shard that goes on without the archive, on an operator's false word. */
+    void forgetAcknowledged() {
+        acknowledged.clear();
+    }
+
+    /** Asks every node for each stream whose erasure was acknowledged. */
+    void requireHidden() {
+        for (String stream : acknowledged) {
+            List.copyOf(world.network.running()).forEach(boot -> world.call(boot,
+                    new Request.Read(writer, TENANT, stream, 0, 1, false, null), reply -> {
+                        if (reply instanceof Reply.Page) {
+                            shown.add(stream);
+                        }
+                    }));
+        }
+        world.scheduler.run(2 * SECOND);
+        if (!shown.isEmpty()) {
+            throw new Violation("erasure", "a recovery has undone that of " + shown);
+        }
     }
 
     /** It stops before it may delete anything, since no copy from before that can be put back. */

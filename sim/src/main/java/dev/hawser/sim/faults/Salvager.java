@@ -3,10 +3,16 @@ package dev.hawser.sim.faults;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.LossConsent;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.archive.catalog.StoreGate;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.LastPurge;
+import dev.hawser.archive.purge.LaterErasures;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.Protections;
 import dev.hawser.directory.placement.RosterEntries;
 import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.directory.topology.NodeOrders;
 import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.directory.topology.Topology;
@@ -20,6 +26,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.RestoreException;
@@ -30,6 +37,7 @@ import dev.hawser.sim.world.World;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -45,6 +53,8 @@ public final class Salvager {
     private final Operator operator;
     private final boolean putBack;
     private final List<Integer> from;
+    /** Null for {@code --without-archive} beside a store that is down. */
+    private @Nullable Catalog catalog;
 
     public Salvager(World world, Operator operator) {
         this(world, operator, false, List.of());
@@ -58,15 +68,25 @@ public final class Salvager {
         this.operator = operator;
     }
 
+    /** From now on it heeds the archive's purges, and keeps its erasures and a put-back's protections. */
+    public Salvager heeding(Catalog archive) {
+        catalog = archive;
+        return this;
+    }
+
     /** Returns null if the command would have refused, or a node failed it. */
     public @Nullable RecoveryRecord recover(int shard) {
         return recover(shard, inReach(), List.of(), _ -> {}, _ -> true);
     }
 
     /** The shard's records, as the node with the best copy of the directory gives them to the command. */
-    public List<RecoveryRecord> archived(Catalog catalog, int shard) {
+    public List<RecoveryRecord> archived(Catalog archive, int shard) {
+        return gate(archive).recoveries(archive.recoveries(shard).stream());
+    }
+
+    private StoreGate gate(Catalog archive) {
         Directory best = Survey.bestDirectory(inReach());
-        return new StoreGate(catalog, best, new Proofs(best), _ -> {}).recoveries(catalog.recoveries(shard).stream());
+        return new StoreGate(archive, best, new Proofs(best), _ -> {});
     }
 
     /** As the command begins: the nodes that answer, or null if what they say calls for no recovery, or forbids one. */
@@ -88,10 +108,10 @@ public final class Salvager {
      * What the command does before it recovers the directory: one node applies the archive's orders, unless this is a put-back, and every
      * node is brought to the best copy. Returns whether it could. Some nodes may have restarted.
      */
-    public boolean prepareDirectory(List<Boot> nodes, Catalog catalog) {
+    public boolean prepareDirectory(List<Boot> nodes, Catalog archive) {
         if (!putBack) {
             try {
-                List<Delta> deltas = EraChoice.deltas(catalog, world.cluster());
+                List<Delta> deltas = EraChoice.deltas(archive, world.cluster());
                 ask(nodes.stream().max(Comparator.comparingLong(boot -> boot.engine().directory().version())).stream()
                         .toList(), steps -> {
                             steps.takeArchived(deltas);
@@ -151,12 +171,14 @@ public final class Salvager {
         }
         if (shard == Shards.DIRECTORY) {
             operator.recoverFrom(applied);
+            keepProtections(nodes, best);
         }
         long command = world.dice.nextLong();
         RecoveryPlan plan = plan(shard, nodes, recoveries -> recoveries.copies(Set.of(shard)));
         if (plan == null) {
             return null;
         }
+        List<Removal> erasures = laterErasures(plan);
         if (!plan.canElect()) {
             Change.Recall reseating = plan.reseating();
             operator.order(reseating);
@@ -169,6 +191,11 @@ public final class Salvager {
             ask(nodes, recoveries -> recoveries.found(command, List.of()));
             return null;
         }
+        if (!erasures.isEmpty()) {
+            plan.founders().forEach(node -> world.machine(node).require(engine -> {
+                var _ = engine.recover(steps -> steps.keepErasures(shard, erasures));
+            }));
+        }
         int authority = topology(nodes).authorities().size() - 1;
         RecoveryRecord record = plan.record(Id128.random(world.dice), !putBack, archived).signed(world.cluster(),
                 authority,
@@ -179,14 +206,45 @@ public final class Salvager {
         return record;
     }
 
+    private void keepProtections(List<Boot> nodes, Directory best) {
+        List<Change> lacking = putBack && catalog != null ? LaterOrders.of(catalog, best).protections() : List.of();
+        List<byte[]> orders = Protections.inOrders(lacking, best.version(), () -> Id128.random(world.dice)).entrySet()
+                .stream()
+                .map(order -> operator.sign(new SignedCommand(order.getKey(), "operator", 0, order.getValue())))
+                .toList();
+        if (!orders.isEmpty()) {
+            nodes.forEach(boot -> boot.machine.require(engine -> engine.requireOrders(orders)));
+        }
+    }
+
+    private List<Removal> laterErasures(RecoveryPlan plan) {
+        return catalog == null || plan.shard() == Shards.DIRECTORY
+                ? List.of()
+                : new LaterErasures(new ShardObjects(catalog.store(), world.cluster(), plan.shard()), gate(catalog))
+                        .after(plan.chosen().madeIn(), plan.chosen().commit());
+    }
+
+    private void requireAfterPurges(RecoveryPlan plan) throws RecoveryPlan.RefusedException {
+        if (catalog != null && plan.shard() != Shards.DIRECTORY) {
+            Optional<LastPurge> purge = new LastPurge.Search(
+                    new ShardObjects(catalog.store(), world.cluster(), plan.shard()), gate(catalog),
+                    world.history.directory().eras()).find();
+            plan.requireAfter(copy -> purge.isPresent() && copy.isBefore(purge.get()));
+        }
+    }
+
     private @Nullable RecoveryPlan plan(int shard, List<Boot> nodes, Function<RecoverySteps, List<LogCopy>> step) {
         Map<Integer, List<LogCopy>> answers = ask(nodes, step);
         Map<Integer, LogCopy> copies = new TreeMap<>();
         answers.forEach((node, given) -> given.forEach(copy -> copies.put(node, copy)));
         try {
-            return answers.size() < nodes.size()
-                    ? null
-                    : RecoveryPlan.of(topology(nodes), world.history.directory().eras().term(), shard, copies, from);
+            if (answers.size() < nodes.size()) {
+                return null;
+            }
+            RecoveryPlan plan = RecoveryPlan.of(topology(nodes), world.history.directory().eras().term(), shard, copies,
+                    from);
+            requireAfterPurges(plan);
+            return plan;
         } catch (RecoveryPlan.RefusedException refusal) {
             world.trace(() -> "operator: shard " + shard + " is not recovered, since " + refusal.getMessage());
             return null;

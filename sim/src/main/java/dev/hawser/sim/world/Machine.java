@@ -1,6 +1,7 @@
 package dev.hawser.sim.world;
 
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.engine.Engine;
 import dev.hawser.engine.loop.MachineLoad;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.ids.LogPosition;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,8 @@ public final class Machine {
     /** The entries with events that a recovery has made it give up. */
     public final List<Entry> setAside = new ArrayList<>();
     public boolean cannotSetAside;
+    /** What a recovery has left in the data folder for each start. */
+    private final List<Consumer<Engine>> required = new ArrayList<>();
     String searched = "";
     /** Machines that do not get what this one sends. */
     final Set<Machine> unheardBy = new HashSet<>();
@@ -102,6 +106,7 @@ public final class Machine {
                 boot = next;
                 lastStore = next.store();
                 world.network.join(next);
+                required.forEach(each -> each.accept(next.engine()));
             } catch (IOException refusal) {
                 next.end();
                 world.trace(() -> next + " refuses to start: " + refusal.getMessage());
@@ -109,6 +114,14 @@ public final class Machine {
             }
         }
         return boot;
+    }
+
+    /** Gives something to the running process, and to each later one while the disk stays. */
+    public void require(Consumer<Engine> step) {
+        required.add(step);
+        if (boot != null) {
+            step.accept(boot.engine());
+        }
     }
 
     /** The process dies, its connections close, and what it wrote stays in the page cache. */
@@ -146,6 +159,7 @@ public final class Machine {
         world.trace(() -> this + " gets " + (backup.names().isEmpty() ? "an empty" : "an old") + " disk");
         disk.restore(backup);
         searched = "";
+        required.clear();
         markBehind();
     }
 

@@ -197,7 +197,8 @@ class PutBackTest {
             putBack.run();
             s.run(10 * SECOND);
             Archiving.members(s).forEach(node -> assertTrue(Stage
-                    .assertRefused(s.ask(node, s.newAppend()), ErrorCode.UNAVAILABLE).message().contains("has orders")));
+                    .assertRefused(s.ask(node, s.newAppend()), ErrorCode.UNAVAILABLE).message()
+                    .contains("has orders")));
             assertWaits(s, 0);
             s.endsDown();
         });

@@ -1,0 +1,183 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.admin.ArchiveSummary;
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.pki.LastArchiveFile;
+import dev.hawser.archive.catalog.LaterOrders;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.Build;
+import dev.hawser.engine.recovery.LogCopy;
+import dev.hawser.engine.recovery.RecoveryPlan;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.quorum.RecoveryRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/** What a recovery must learn from the archive and leave in it, and how much of that {@code --without-archive} waives. */
+final class ArchiveDuties {
+    private static final int SEARCHES_AT_ONCE = 4;
+
+    private final Supplier<Admin> admin;
+    private final Supplier<ClusterStatus> status;
+    private final Terminal terminal;
+    private final boolean withoutArchive;
+    private boolean storeIsSilent;
+
+    /** The recovery may reconnect, and looks at the cluster again and again. */
+    ArchiveDuties(Supplier<Admin> admin, Supplier<ClusterStatus> status, Terminal terminal, boolean withoutArchive) {
+        this.admin = admin;
+        this.status = status;
+        this.terminal = terminal;
+        this.withoutArchive = withoutArchive;
+    }
+
+    private RecoveryArchive archive() {
+        return new RecoveryArchive(admin.get(), status.get());
+    }
+
+    private @Nullable ArchiveLocation place() {
+        return ArchiveSummary.of(status.get()).location();
+    }
+
+    /** What a store that answers shows is heeded, whatever the operator would do without it. */
+    private boolean isSkipped() {
+        storeIsSilent = storeIsSilent || (withoutArchive && !archive().answers());
+        return storeIsSilent;
+    }
+
+    private <T> T require(Function<RecoveryArchive, T> step) {
+        try {
+            return step.apply(archive());
+        } catch (CliException failure) {
+            throw storeIsDown(failure.getMessage());
+        }
+    }
+
+    private static CliException storeIsDown(@Nullable String why) {
+        return CliException.failed("the recovery must reach the archive first, and " + why
+                + ". Mend the store and run this again. Or add --without-archive: until `hawser archive flush` then succeeds,"
+                + " a restore may bring back what was given up");
+    }
+
+    Map<Integer, List<RecoveryRecord>> recoveries(List<Integer> shards) {
+        return isSkipped() || shards.isEmpty() ? Map.of() : require(archive -> archive.known(shards));
+    }
+
+    Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
+        return isSkipped() ? Map.of() : require(archive -> archive.purges(shards));
+    }
+
+    Map<Integer, Long> ends(List<Integer> shards) {
+        return isSkipped() ? Map.of() : archive().ends(shards);
+    }
+
+    void put(List<RecoveryRecord> records) {
+        if (!withoutArchive) {
+            var _ = require(archive -> {
+                archive.put(records);
+                return records;
+            });
+        }
+    }
+
+    LaterOrders laterOrders() {
+        return whyUnread() == null ? require(RecoveryArchive::laterOrders) : LaterOrders.NONE;
+    }
+
+    private boolean hasEarlierRelease() {
+        return status.get().reports().values().stream()
+                .anyMatch(node -> node.version().newestLevel() < Build.FIFTH_LEVEL);
+    }
+
+    private @Nullable String whyUnread() {
+        if (hasEarlierRelease()) {
+            return "some nodes run an earlier release";
+        }
+        return place() == null || isSkipped() ? "no archive is used" : null;
+    }
+
+    /** A place that the archive has left may look whole, and would pass every check that follows. */
+    void requireLastPlace(LaterOrders later) throws IOException {
+        LastArchiveFile file = admin.get().secrets().lastArchive(admin.get().cluster());
+        ArchiveLocation last = file.load();
+        ArchiveLocation known = place();
+        if (last == null || last.isSamePlaceAs(known) || later.places().stream().anyMatch(last::isSamePlaceAs)) {
+            return;
+        }
+        String lacks = "the archive was last set to " + last + ", and the nodes' directory "
+                + (known == null ? "knows of none" : "has it at " + known + ", which lacks that order");
+        if (!withoutArchive) {
+            throw CliException.failed("nothing was recovered, since " + lacks + ". Later holds, revocations and purges"
+                    + " would be missed. "
+                    + (known == null ? "Restore the cluster from it" : "Make the old place a copy of the new one")
+                    + ", or add --without-archive. If that `archive set` never took effect, delete " + file.path());
+        }
+        terminal.note(
+                "hawser: " + lacks + ". Repeat `hawser archive set`, and every later hold, revocation and removal.");
+    }
+
+    /** The archive gets each order within seconds, so with it hardly any move or revocation is given up. */
+    void takeOrders() {
+        String trouble = isSkipped() || place() == null ? "no archive is used" : archive().takeOrders();
+        if (!trouble.isEmpty()) {
+            terminal.note("Orders that no running node has are lost, since " + trouble
+                    + ". Check with `hawser audit` that your last revocations are in force.");
+        }
+    }
+
+    KeptProtections keepProtections() {
+        String unread = whyUnread();
+        LaterOrders later = laterOrders();
+        if (!later.damage().isEmpty() && !withoutArchive) {
+            throw storeIsDown(later.damage());
+        } else if (unread != null || !later.damage().isEmpty()) {
+            terminal.note("hawser: holds and revocations from after the copies may be lost, since "
+                    + Objects.requireNonNullElse(unread, later.damage()) + ". Repeat them first.");
+        }
+        return KeptProtections.handOver(admin.get(), status.get(), later.protections(), terminal);
+    }
+
+    /** By shard, for each plan. {@code ends} are the archive's, which only an earlier release is judged by. */
+    Map<Integer, KeptErasures> erasures(List<RecoveryPlan> plans, Map<Integer, Long> ends) {
+        if (isSkipped() && place() != null && plans.stream().anyMatch(plan -> plan.shard() != Shards.DIRECTORY)) {
+            terminal.note(
+                    "hawser: the store does not answer, so erasures from after these copies are lost. Repeat them.");
+        }
+        return plans.stream()
+                .gather(Gatherers.mapConcurrent(SEARCHES_AT_ONCE,
+                        plan -> erasures(plan, ends.getOrDefault(plan.shard(), 0L))))
+                .collect(Collectors.toMap(kept -> kept.plan().shard(), kept -> kept));
+    }
+
+    private KeptErasures erasures(RecoveryPlan plan, long archivedEnd) {
+        KeptErasures none = new KeptErasures(plan, List.of());
+        if (plan.shard() == Shards.DIRECTORY || place() == null || storeIsSilent) {
+            return none;
+        }
+        try {
+            if (!hasEarlierRelease()) {
+                return KeptErasures.find(admin.get(), status.get(), plan);
+            } else if (archivedEnd > plan.chosen().commit() && status.get().level() >= Build.FOURTH_LEVEL) {
+                throw CliException.failed("some nodes run an earlier release, which cannot keep the later erasures of "
+                        + Names.shards(List.of(plan.shard())) + " (start this release on them)");
+            }
+        } catch (CliException failure) {
+            if (!withoutArchive) {
+                throw storeIsDown(failure.getMessage());
+            }
+            terminal.note("hawser: erasures may be lost, since " + failure.getMessage() + ". Repeat them.");
+        }
+        return none;
+    }
+}

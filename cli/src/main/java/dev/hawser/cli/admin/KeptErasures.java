@@ -1,0 +1,73 @@
+package dev.hawser.cli.admin;
+
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.admin.Deadline;
+import dev.hawser.admin.Names;
+import dev.hawser.admin.NodeStatus;
+import dev.hawser.cli.support.CliException;
+import dev.hawser.cli.support.Terminal;
+import dev.hawser.directory.Build;
+import dev.hawser.engine.recovery.RecoveryPlan;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.Removal;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The erasures that the archive has past a plan's copy. The founders store them before they get the recovery, and answer nobody until
+ * the shard has made them again. So no erased stream can be read in between, even if the command is interrupted.
+ */
+record KeptErasures(RecoveryPlan plan, List<Removal> erasures) {
+    /** One node's word will do for finding none. An erasure cannot be undone, so it takes as many as a majority of the shard. */
+    static KeptErasures find(Admin admin, ClusterStatus status, RecoveryPlan plan) {
+        RecoveryArchive archive = new RecoveryArchive(admin, status);
+        if (archive.laterErasures(plan.chosen()).isEmpty()) {
+            return new KeptErasures(plan, List.of());
+        }
+        int needed = Shards.majority(plan.placement().current().size());
+        Collection<Set<Removal>> readings = archive.laterErasures(plan.chosen(), plan.founders());
+        if (readings.size() < needed) {
+            throw CliException.failed("fewer than " + needed + " nodes can read the later erasures of "
+                    + Names.shards(List.of(plan.shard())));
+        }
+        return new KeptErasures(plan, readings.stream().flatMap(Set::stream).distinct()
+                .filter(erasure -> readings.stream().filter(each -> each.contains(erasure)).count() >= needed)
+                .toList());
+    }
+
+    /** Whether a later plan's copy has all that was not searched. */
+    boolean covers(RecoveryPlan later) {
+        return later.chosen().madeIn().equals(plan.chosen().madeIn())
+                && later.chosen().last().index() >= plan.chosen().commit();
+    }
+
+    void report(Terminal terminal) {
+        if (!erasures.isEmpty()) {
+            terminal.note("Kept from the archive: " + Names.count(erasures.size(), "erasure") + " in "
+                    + Names.shards(List.of(plan.shard())) + ".");
+        }
+    }
+
+    /** Also for those that an earlier run handed over, but not for the shards that are left down. */
+    static void await(Admin admin, ClusterStatus status, Set<Integer> down, Deadline deadline, Terminal terminal)
+            throws InterruptedException {
+        List<Integer> nodes = status.reports().values().stream()
+                .filter(node -> node.version().newestLevel() >= Build.FIFTH_LEVEL).map(NodeStatus::node).toList();
+        while (true) {
+            List<Integer> lacking = new RecoveryCalls(admin).lackingErasures(nodes).stream()
+                    .filter(shard -> !down.contains(shard) && status.shard(shard).serving()).toList();
+            if (lacking.isEmpty()) {
+                return;
+            }
+            terminal.progress("Waiting for the kept erasures of " + Names.shards(lacking));
+            if (status.level() < Build.FOURTH_LEVEL || !deadline.pause()) {
+                throw CliException.failed("the recovery stands, but nobody is served by " + Names.shards(lacking)
+                        + " until its erasures are made again; "
+                        + (status.level() < Build.FOURTH_LEVEL
+                                ? "run `hawser cluster upgrade`"
+                                : "see `hawser status`"));
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Stage.STREAM;
+import static dev.hawser.sim.scenarios.Stage.TENANT;
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Request;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.directory.Build;
+import dev.hawser.directory.records.Change;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery goes on from a copy that lacks an erasure, which the archive has. */
+class KeptErasuresTest {
+    private static Salvager salvager(Stage s, boolean putBack) {
+        return new Salvager(s.world, s.operator, putBack, List.of()).heeding(new Catalog(s.world.archive, 0));
+    }
+
+    private static void assertErased(Stage s, List<Machine> members) {
+        s.run(10 * SECOND);
+        members.forEach(node -> assertRefused(s.ask(node, s.newRead(null)), ErrorCode.ERASED));
+        assertEquals(1,
+                s.commit(members, new Request.Append(s.key, TENANT, "other", 0, s.newAppend().events())).version());
+    }
+
+    /** The copies have a hold, which was released before the erasure. */
+    @ParameterizedTest
+    @ValueSource(ints = {Build.FOURTH_LEVEL, Build.FIFTH_LEVEL})
+    void aPutBackKeepsIt(int level) {
+        Archiving.playKeeping(level, (s, archivist) -> {
+            Removing r = new Removing(s);
+            Id128 hold = new Id128(1, 1);
+            assertNull(r.order(new Change.PlaceHold(TENANT, hold, "")));
+            s.run(3 * SECOND);
+            List<Runnable> putBacks = s.nodes.stream().map(Machine::copyWithBundle).toList();
+            assertNull(r.order(new Change.ReleaseHold(TENANT, hold)));
+            s.run(3 * SECOND);
+            r.erase(STREAM);
+            archivist.flushAll();
+            s.endChecks();
+            s.endsDown();
+            putBacks.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            assertNotNull(salvager(s, true).recover(Shards.DIRECTORY));
+            s.run(3 * SECOND);
+            assertNotNull(salvager(s, true).recover(0));
+            assertErased(s, List.of(s.a, s.b, s.c));
+        });
+    }
+
+    @Test
+    void nobodyIsServedMeanwhileAlsoByAMemberThatMissedTheRecovery() {
+        Archiving.playArchived((s, _) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            Removing r = new Removing(s);
+            String token = s.commit().token();
+            s.run(2 * SECOND);
+            s.c.kill();
+            r.erase(STREAM);
+            s.endChecks();
+            s.endsDown();
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            List.of(s.b, s.c).forEach(Machine::start);
+            s.run(5 * SECOND);
+            Stage.Dam approvals = s.dam(Message.Approval.class, s.a, s.b, s.c);
+            assertNotNull(salvager(s, false).recover(0));
+            s.run(5 * SECOND);
+            s.a.start();
+            s.run(10 * SECOND);
+            for (Machine member : List.of(s.a, s.b, s.c)) {
+                assertRefused(s.ask(member, s.newRead(token)), ErrorCode.UNAVAILABLE);
+                assertRefused(s.ask(member, s.newAppend()), ErrorCode.UNAVAILABLE, ErrorCode.MISROUTED);
+            }
+            approvals.remove();
+            assertErased(s, List.of(s.a, s.b, s.c));
+        });
+    }
+}
