@@ -199,6 +199,13 @@ public final class StoreGate {
         return !hasOwn && others.stream().anyMatch(new Directory(trusted.genesis())::isNext);
     }
 
+    /** Throws if it {@link #isReplaced}. */
+    public synchronized void requireNotReplaced() {
+        if (isReplaced()) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, Objects.requireNonNull(restored));
+        }
+    }
+
     /** Whether a cluster that was restored from this archive has run. It looks once. */
     public synchronized boolean isReplaced() {
         if (restored == null) {

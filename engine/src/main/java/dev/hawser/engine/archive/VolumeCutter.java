@@ -1,5 +1,7 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.BaseBuilder;
 import dev.hawser.archive.shard.Recipe;
@@ -109,6 +111,9 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
         Recipe recipe = new Recipe(byTenant && next > sweepsFrom, level >= Build.FIFTH_LEVEL, damaged.unmergedThrough())
                 .after(previous);
         if (attempt == null) {
+            // The cluster that has taken this one's place may have purged these events.
+            new StoreGate(new Catalog(objects.store(), loop.directory.eras().term()), loop.directory, proofs, _ -> {})
+                    .requireNotReplaced();
             attempt = nameIsSpoilt
                     ? loop.platform.random().nextLong()
                     : recipe.attempt(full.usualAttempt(previous == null ? Hash.ZERO : previous.digest()));

@@ -12,6 +12,7 @@ import dev.hawser.sim.world.Machine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -35,9 +36,8 @@ class RestoredClusterTest {
         return s.world.machines().stream().filter(machine -> !s.nodes.contains(machine)).toList();
     }
 
-    /** The same seed gives the same cluster twice: once to restore it, and once to go on beside that restore's objects. */
-    @Test
-    void oldMachinesFollowNoLeaderThatWasOnlyPaused() {
+    /** The same seed gives the same cluster twice: here to restore it, and then to go on beside that restore's objects. */
+    private static Map<String, byte[]> objectsOfARestore() {
         Map<String, byte[]> restored = new HashMap<>();
         play((s, archivist) -> {
             restore(s, archivist).forEach(Machine::start);
@@ -45,6 +45,27 @@ class RestoredClusterTest {
             archivist.flushAll();
             restored.putAll(Archiving.objects(s));
         });
+        return restored;
+    }
+
+    @Test
+    void aClusterThatRunsOnUploadsNoVolume() {
+        Map<String, byte[]> restored = objectsOfARestore();
+        play((s, _) -> {
+            s.endChecks();
+            s.run(3 * SECOND);
+            s.commit();
+            Archiving.objects(s).putAll(restored);
+            Set<String> before = Set.copyOf(Archiving.objects(s).keySet());
+            var _ = s.leader(Archiving.members(s)).boot().engine().archiveFlush(0);
+            s.never(20 * SECOND, "it uploads", () -> Archiving.objects(s).keySet().stream()
+                    .anyMatch(name -> name.startsWith("shards/") && !before.contains(name)));
+        });
+    }
+
+    @Test
+    void oldMachinesFollowNoLeaderThatWasOnlyPaused() {
+        Map<String, byte[]> restored = objectsOfARestore();
         play((s, _) -> {
             s.endChecks();
             // By now it has made its one search as a leader.
