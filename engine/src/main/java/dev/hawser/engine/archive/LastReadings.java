@@ -60,6 +60,8 @@ final class LastReadings implements ArchiveEvidence {
         final Subject subject;
         /** The base that it goes on from, or null before it has begun. */
         volatile @Nullable Hash reached;
+        /** No event through this index is beyond the certificate that it reads under. */
+        volatile long covered = Long.MAX_VALUE;
         boolean isRunning;
         boolean isRead;
         boolean mustRepeat;
@@ -100,14 +102,15 @@ final class LastReadings implements ArchiveEvidence {
     }
 
     @Override
-    public Finding ofCertified(HostedShard shard, long through) {
+    public @Nullable Long readThrough(HostedShard shard, long through) {
         ArchiveCertificate own = shard.replica.log().archived();
         long known = Math.max(TrimSchedule.certified(shard), loop.store.trims().trimmed(shard.id));
         if (isRead(shard, through, new Question(Urgency.ARCHIVE, Outcome.READ,
                 _ -> inForceAfter(shard, known).findFirst().orElse(own), () -> {}))) {
-            return Finding.SOUND;
+            Reading reading = readings.get(shard);
+            return reading == null || !reading.isRead ? through : Math.min(through, reading.covered);
         }
-        return Objects.requireNonNull(readings.get(shard)).restNanos > 0 ? Finding.FAILED : Finding.PENDING;
+        return Objects.requireNonNull(readings.get(shard)).restNanos > 0 ? Long.valueOf(0) : null;
     }
 
     /** The newest first, since that also proves what purges have taken. Off the loop. */
@@ -179,6 +182,10 @@ final class LastReadings implements ArchiveEvidence {
         private @Nullable Outcome begin() {
             LogPosition last = lastEvent();
             ArchiveCertificate certificate = last == null ? null : question.cover.apply(last);
+            if (last != null && (certificate == null || certificate.through() < last.index())) {
+                reading.covered = Math.min(reading.covered,
+                        certificate == null ? reading.subject.trimmed : certificate.through());
+            }
             if (certificate == null) {
                 return last == null ? Outcome.READ : question.uncovered;
             }

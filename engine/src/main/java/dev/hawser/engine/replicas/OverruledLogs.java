@@ -57,22 +57,21 @@ public record OverruledLogs(ShardSet shards) {
             return;
         }
         Runnable again = () -> awaitEvidence(shard, shared, since, then);
-        switch (finding(shard, shared, since)) {
-            case SOUND -> then.accept(shared);
-            case FAILED -> then.accept(0);
-            case PENDING -> shards.waits.until(shards.loop.now() + POLL_NANOS, again, again);
+        Long spare = spare(shard, shared, since);
+        if (spare == null) {
+            shards.waits.until(shards.loop.now() + POLL_NANOS, again, again);
+        } else {
+            then.accept(spare);
         }
     }
 
-    private ArchiveEvidence.Finding finding(HostedShard shard, long shared, long since) {
+    private @Nullable Long spare(HostedShard shard, long shared, long since) {
         if (shared == 0 || needsNoEvidence(shard)) {
-            return ArchiveEvidence.Finding.SOUND;
+            return shared;
         } else if (shards.mustKeepLogs()) {
-            return shards.loop.now() - since > shards.loop.timeouts.stragglers()
-                    ? ArchiveEvidence.Finding.FAILED
-                    : ArchiveEvidence.Finding.PENDING;
+            return shards.loop.now() - since > shards.loop.timeouts.stragglers() ? Long.valueOf(0) : null;
         }
-        return shards.archive().ofCertified(shard, shared);
+        return shards.archive().readThrough(shard, shared);
     }
 
     /** For a replica that is halted. Nothing follows if it is dropped or started again meanwhile. */

@@ -20,6 +20,7 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -201,6 +202,70 @@ class PutBackTest {
                     .contains("has orders")));
             assertWaits(s, 0);
             s.endsDown();
+        });
+    }
+
+    /** See {@code journal/bugs/old-place-and-old-era-pass-for-current.md}. */
+    @Test
+    void wholeBundlesFromBeforeThereWasAnArchiveWait() {
+        Stage.play(1, Archiving.THREE_OF_SIX, s -> {
+            Runnable putBack = copy(s, true);
+            Archivist archivist = new Archivist(s.world, s.operator);
+            archivist.setArchive();
+            s.recover();
+            Archiving.archive(s, archivist, 5);
+            putBack.run();
+            KnownBug.shows("it goes on", () -> assertWaits(s, 0));
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void aKnownCopyTakesNoAnswerFromAPeerThatHasOnlyTheOperatorsWord() {
+        Archiving.playArchived((s, archivist) -> {
+            Machine leader = s.leader(Archiving.members(s));
+            s.settle();
+            long last = s.last(leader).index();
+            s.isolate(leader);
+            s.world.call(leader.boot(), s.newAppend(), _ -> {});
+            s.run(50 * MILLI);
+            s.assume(s.last(leader).index() > last);
+            s.nodes.forEach(Machine::kill);
+            s.network.heal();
+            leader.restoreKnownCopy(leader.disk.copy());
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            s.nodes.forEach(Machine::start);
+            goOnWithoutArchive(s);
+            s.never(30 * SECOND, "the copy leads", () -> s.replica(leader).leads());
+            s.endsDown();
+        });
+    }
+
+    @Test
+    void aFoundDiskSetsAsideWhatTheStoreHasLostWithItsCertificates() {
+        Archiving.playArchived((s, archivist) -> {
+            Set<String> earlier = Set.copyOf(Archiving.objects(s).keySet());
+            s.commit();
+            s.run(2 * SECOND);
+            s.endChecks();
+            s.endsDown();
+            s.c.kill();
+            s.commit();
+            s.run(2 * SECOND);
+            s.a.kill();
+            Runnable findDisk = s.a.copyWithBundle();
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.acceptLoss(0);
+            s.commit();
+            archivist.flushAll();
+            Archiving.objects(s).keySet()
+                    .removeIf(name -> !earlier.contains(name) && name.matches("shards/0/.*|.*/certificates/0/.*"));
+            findDisk.run();
+            s.a.start();
+            s.until("it has set something aside", () -> !s.a.setAside.isEmpty());
+            assertEquals(2, s.a.setAside.size());
         });
     }
 
