@@ -184,6 +184,26 @@ class PutBackOrdersTest {
     }
 
     @Test
+    void anOldPlaceIsToldThoughTheNodesHaveRestartedMeanwhile() throws Exception {
+        Path vault = dir.resolve("vault");
+        Path next = dir.resolve("next");
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            append(cluster, "user");
+            Vaults.flush(cluster);
+            Vaults.copy(vault, next);
+            Path away = Files.move(vault, dir.resolve("away"));
+            cluster.ok("archive set " + next);
+            Vaults.flush(cluster);
+            cluster.stop(1, 2, 3);
+            Files.move(away, vault);
+            cluster.start(1, 2, 3);
+            cluster.await("it has been told",
+                    () -> cluster.run("archive verify " + vault).err().contains("has moved to " + next));
+        }
+    }
+
+    @Test
     void anOldPlaceIsToldOnceItIsBackAndPassesOnceItIsACopy() throws Exception {
         Path vault = dir.resolve("vault");
         Path next = dir.resolve("next");

@@ -64,7 +64,8 @@ final class DirectoryArchiver {
         if (!Archiver.leads(directory)) {
             startOver();
         }
-        ArchiveLocation left = place;
+        // The last process may have ended before it had told them.
+        ArchiveLocation left = place == null ? loop.directory.formerArchive() : place;
         place = loop.directory.archive();
         ObjectStore former = loop.platform.archive() == null ? null : loop.platform.formerArchive();
         if (left != null && !left.isSamePlaceAs(place)) {
