@@ -95,7 +95,7 @@ public final class ClusterRestore extends HawserCommand {
             ArchivedDirectory archived = survey.directory(location, store, cluster, choice, terminal());
             ClusterRestorer restorer = new ClusterRestorer(archived, admin, held, drill);
             Profile holder = Authority.asHolder(admin, held);
-            requireRightKind(archived, location, holder);
+            requireRightKind(archived, location, store, holder);
             List<NodeSpec> machines = target.machines(archived.directory().topology().active().size());
             Survey.Found found = survey.cuts(archived, admin.retirements(), choice, terminal());
             CutReport report = CutReport.of(found, List.of());
@@ -103,7 +103,7 @@ public final class ClusterRestore extends HawserCommand {
             requireRestorable(found);
 
             // Reading the archive can take hours, in which the old machines may have come back.
-            requireRightKind(archived, location, holder);
+            requireRightKind(archived, location, store, holder);
             terminal().progress("signing the new era");
             Restored restored = target.write(() -> restorer.restore(target.folder(), machines,
                     machine -> target.settingsOf(machine, machines.size()), found.cuts(), location, Admin.actor()));
@@ -118,10 +118,12 @@ public final class ClusterRestore extends HawserCommand {
     }
 
     /** Keeps a drill from harming the real cluster, and from being taken for it. */
-    private void requireRightKind(ArchivedDirectory archived, ArchiveLocation location, Profile admin) {
+    private void requireRightKind(ArchivedDirectory archived, ArchiveLocation location, ObjectStore store,
+            Profile admin) {
         List<Directory> real = Stream.concat(Stream.of(archived.directory()), EraChoice.later(archived))
                 .filter(era -> !isOfDrill(era)).toList();
-        if (drill && real.stream().map(Directory::archive).anyMatch(place -> mayBeSamePlace(location, place))) {
+        if (drill && real.stream().map(Directory::archive).anyMatch(place -> mayBeSamePlace(location, place)
+                || (place != null && stores.isSameStore(store, location, place, archived.directory().cluster())))) {
             throw CliException.failed("nothing was restored: " + location + " is where the real cluster keeps its"
                     + " archive, and a drill would write to it. Copy it to another folder or prefix, and pass that");
         } else if (!drill && isOfDrill(archived.directory())) {

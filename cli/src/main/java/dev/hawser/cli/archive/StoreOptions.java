@@ -85,9 +85,29 @@ public final class StoreOptions {
         }
     }
 
+    /**
+     * Whether what is written to the open store appears at another place, as at a second mount or a bucket's alias. One that cannot be
+     * read from here shows nothing. These credentials go to no other server.
+     */
+    public boolean isSameStore(ObjectStore store, ArchiveLocation its, ArchiveLocation other, Hash cluster) {
+        if (its.isS3() != other.isS3() || !its.endpoint().equals(other.endpoint())) {
+            return false;
+        }
+        String name = "probes/" + UUID.randomUUID();
+        probe(store, name);
+        try (ObjectStore there = open(other, cluster)) {
+            return there.get(name, 0, 1).length == 1;
+        } catch (IOException | StoreException notThere) {
+            return false;
+        }
+    }
+
     /** Shows that what is written from here can be listed, and read back in parts. */
     public static void probe(ObjectStore store) {
-        String name = "probes/" + UUID.randomUUID();
+        probe(store, "probes/" + UUID.randomUUID());
+    }
+
+    private static void probe(ObjectStore store, String name) {
         byte[] probe = name.getBytes(StandardCharsets.US_ASCII);
         store.put(name, Content.of(probe));
         if (!Arrays.equals(store.get(name, 1, probe.length - 1), Arrays.copyOfRange(probe, 1, probe.length))) {

@@ -55,7 +55,14 @@ class OtherPlacesTest {
             Path padded = Files.writeString(dir.resolve("padded"),
                     Files.readString(receipt) + " ".repeat(32 << 20) + "{}");
             Path alias = Files.createSymbolicLink(dir.resolve("alias"), next);
-            assertAll(() -> cluster.refused("archive verify " + next + " --since " + report, lost),
+            // Like a file server's second mount, it is another folder to this machine.
+            Path mount = Files.createDirectory(dir.resolve("mount"));
+            for (String child : next.toFile().list()) {
+                Files.createSymbolicLink(mount.resolve(child), next.resolve(child));
+            }
+            assertAll(() -> cluster.refused(Vaults.restore(mount, dir.resolve("drill"), 1) + " --drill",
+                    "a drill would write to it"),
+                    () -> cluster.refused("archive verify " + next + " --since " + report, lost),
                     () -> cluster.refused("archive verify " + next + " --quick --expect " + receipt, lost),
                     () -> cluster.refused("verify " + padded, "longer than any receipt"),
                     () -> cluster.refused(Vaults.restore(vault, dir.resolve("unmade"), 1), "has moved to"),
