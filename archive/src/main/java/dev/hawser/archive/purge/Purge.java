@@ -80,6 +80,8 @@ public final class Purge {
     private final long id;
     private final NavigableMap<Integer, String> nodesLeft = new TreeMap<>();
     private final NavigableMap<Integer, String> problems = new ConcurrentSkipListMap<>();
+    /** Problems that keep no other removal of the shard from being purged. */
+    private final Map<Integer, String> undeleted = new TreeMap<>();
     /** The shards that may have events of a tenant that the directory has lost, and that has been created again. */
     private final Set<Integer> doubtful = ConcurrentHashMap.newKeySet();
     /** Those of them whose own history has such events. */
@@ -102,6 +104,7 @@ public final class Purge {
     public Result run(Set<Integer> all) throws IOException, InterruptedException {
         PurgeSite.Archived first = site.archive(PurgeSite.Cut.NO_MORE, all);
         Start start = Start.of(first.directory());
+        first.byShard().values().forEach(base -> noteDeletions(first.directory(), base));
         Set<Integer> removing = new ConcurrentSkipListSet<>(
                 shardsWhere(first, base -> base.rulings().lastRemoval() > 0));
         if (removing.isEmpty()) {
@@ -153,6 +156,16 @@ public final class Purge {
             site.archive(PurgeSite.Cut.A_VOLUME, Set.copyOf(gone.keySet()));
         }
         return result(shards, withheld, true);
+    }
+
+    /** The directory has a tenant's deletion before its shards do. */
+    private void noteDeletions(Directory directory, Base base) {
+        directory.rules().all().stream().filter(TenantRules::isDeleted)
+                .map(rules -> Objects.requireNonNull(directory.tenant(rules.tenant())))
+                .filter(tenant -> tenant.shards().contains(base.shard()) && !base.rulings().isDeleted(tenant.id()))
+                .findFirst()
+                .ifPresent(tenant -> undeleted.put(base.shard(), "it has yet to carry out the deletion of tenant "
+                        + tenant.name() + "; run `hawser tenant delete` again, and then purge again"));
     }
 
     /**
@@ -327,6 +340,7 @@ public final class Purge {
     }
 
     private Result result(int shards, @Nullable String withheld, boolean reachedTheStore) {
+        undeleted.forEach(problems::putIfAbsent);
         return new Result(shards, rewritten.get(), deleted.get(), nodesLeft, problems, withheld, reachedTheStore);
     }
 }

@@ -63,7 +63,7 @@ final class Objections {
             return directory.level() >= Build.FIFTH_LEVEL && hasPassed(lapse) ? null : NOT_MEASURED;
         } else if (ruling instanceof PurgeRecord record) {
             return isAdmins(record, order) ? to(record) : NOT_ORDERED;
-        } else if (lost != null) {
+        } else if (lost != null && (tenant == null || !tenant.id().equals(ruling.tenantId()))) {
             return isAdmins(ruling, order) ? toLossOf(ruling, lost) : NOT_ORDERED;
         } else if (tenant == null || !tenant.id().equals(ruling.tenantId()) || !tenant.shards().contains(shard.id)) {
             return NOT_ORDERED;

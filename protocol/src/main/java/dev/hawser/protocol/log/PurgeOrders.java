@@ -16,7 +16,7 @@ public final class PurgeOrders {
 
     private PurgeOrders() {}
 
-    /** No tenant can have its name, so no reader takes it for the deletion of the one that has taken the lost one's. */
+    /** Under another name, so that no reader takes it for the deletion of the one that has taken the lost one's. */
     public static Removal ofLostTenant(Id128 id, String name) {
         return Removal.ofTenant(id, name + LOST, "archive purge");
     }
@@ -25,7 +25,7 @@ public final class PurgeOrders {
         return new Hold(hold.tenantId(), hold.tenant() + LOST, hold.id(), hold.prefix(), false);
     }
 
-    /** The name that the tenant had, or null if the ruling is neither of those. */
+    /** The name that the tenant had, or null if the ruling is neither of those. A tenant's own name may end likewise, so its id decides. */
     public static @Nullable String lostName(Ruling ruling) {
         String name = ruling.tenant();
         boolean isOfKind = (ruling instanceof Removal removal && removal.scope() == Removal.Scope.TENANT)
