@@ -14,7 +14,7 @@ Each names its era and its history, and no member approves it in another.
 | Stage | Says | Who goes by it |
 |---|---|---|
 | begun | Objects of the volumes through this swept base may be deleted. | Repairs, recoveries and restores, and earlier purges, which it ends |
-| gone | The removals through that base have left every node and this place. It has the digest of a *manifest*, an object that lists the editions which stand. | `erasure list`, and the next purge |
+| gone | The removals through that base have left every node and this place. It has the digest of a *manifest*, an object that lists what the purge has left. | `erasure list`, and the next purge |
 
 A place is the archive's URL, with the index of the order that set it. A move is open until `archive set --done`, and no member approves `gone` meanwhile.
 
@@ -51,7 +51,7 @@ A place is the archive's URL, with the index of the order that set it. A move is
 | G1, G2 | The records |
 | G3, spool and `filters` | Step 6, and each wipe, so that a node which purges itself clears them too |
 | G4, paused leader | Step 3 |
-| G4, older edition put back | The manifest. Until the next purge the list says `gone`, so the manual says to purge after any copy. |
+| G4, older edition put back | The manifest, and [a look at the store for each list](bugs/g4-an-object-comes-back-after-gone.md) |
 | G4, purge during a move | `archive set --done` |
 | G4, overtaken purge | Claims |
 | G4, short listing and half-written volume | Step 6 |
@@ -63,6 +63,6 @@ Below level 5 the command refuses, and nothing is listed as gone.
 
 ## Limits
 
-- A request that a node has sent whole and then given up can still land in a bucket afterwards. The next purge deletes it.
+- A request that a node has sent whole and then given up can still land in a bucket afterwards. The list then says `hidden`, and the next purge deletes it.
 - A purge does not hear from a removed node. That ends its upload by itself, once it has been paused for 5 s or finds that it no longer leads.
 - In a folder, an overtaken purge writes a hidden file before it finds its name taken. If it is killed just then, that stays until the next purge.

@@ -15,4 +15,4 @@
 
 - **Cost.** A purge cuts four volumes of each shard in place of two, and lists its objects six times in place of three. Each rewritten object costs a claim and a quorum read. None of this was timed.
   The first purge at level 5 reads every object that any removal may cover. A move needs one more command. Below level 5 the command deletes, and exits with 1.
-- **What is left.** [Two limits](../purge-records.md#limits).
+- **What is left.** [The limits](../purge-records.md#limits), and [objects that come back](g4-an-object-comes-back-after-gone.md).

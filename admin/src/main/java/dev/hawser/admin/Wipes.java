@@ -5,7 +5,6 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -18,8 +17,11 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Has the nodes rid their disks of archived entries, and asks how far they have. Any node may once have held any shard. */
 public final class Wipes {
@@ -27,7 +29,8 @@ public final class Wipes {
     public static final String GONE_THROUGH = "gone-through";
     public static final String SETTLE = "settle";
     public static final String RECORD = "purge-record";
-    public static final String PROGRESS = "purge-progress";
+    public static final String BEGUN = "purge-begun";
+    public static final String LOOK = "purge-look";
     public static final String DROP_CACHES = "drop-caches";
     private static final Duration POLL = Duration.ofMillis(500);
     /** A node may be restarting. */
@@ -42,6 +45,22 @@ public final class Wipes {
      * @param silent the nodes that did not answer
      */
     public record Gone(Map<Integer, Long> through, Set<Integer> silent) {}
+
+    /**
+     * What a member finds in a shard's log and archive.
+     *
+     * @param recorded how far a purge has found the removals gone
+     * @param objection why that may no longer be so
+     */
+    public record Look(long recorded, @Nullable String objection) {
+        public void write(WireWriter out) {
+            out.number(recorded).optional(objection, (text, to) -> to.string(text));
+        }
+
+        static Look read(WireReader in) {
+            return new Look(in.number(), in.optional(WireReader::string));
+        }
+    }
 
     private record Wait(String reason, boolean needsFlush) {}
 
@@ -125,14 +144,35 @@ public final class Wipes {
         }
     }
 
-    /** The answers of a majority of the shard's members, or none if so many do not answer. */
-    public static List<PurgeProgress> progress(HawserClient client, int shard, List<Integer> members) {
-        int majority = Shards.majority(members.size());
+    /** How far a purge has begun, by a majority of the shard's members. Empty if so many do not answer. */
+    public static List<Long> begun(HawserClient client, int shard, List<Integer> members) {
         byte[] body = Shards.write(shard, new WireWriter()).toBytes();
-        Map<Integer, PurgeProgress> given = Answers.until(members,
-                node -> client.callAsync(node, PROGRESS, body)
-                        .thenApply(bytes -> WireReader.leading(bytes, PurgeProgress::read)),
-                all -> all.size() >= majority, Duration.ZERO).join().given();
+        return ofMajority(members,
+                node -> client.callAsync(node, BEGUN, body)
+                        .thenApply(bytes -> WireReader.leading(bytes, WireReader::number)));
+    }
+
+    /**
+     * Has a majority of the shard's members look at its archive now. Empty if so many do not answer.
+     *
+     * @param asker a number that no other look has
+     */
+    public static List<Look> look(HawserClient client, int shard, List<Integer> members, long asker) {
+        byte[] body = Shards.write(shard, new WireWriter()).i64(asker).toBytes();
+        return ofMajority(members, node -> awaitLook(client, node, body));
+    }
+
+    private static CompletableFuture<Look> awaitLook(HawserClient client, int node, byte[] body) {
+        return client.callAsync(node, LOOK, body).thenCompose(bytes -> {
+            Look look = new WireReader(bytes).optional(Look::read);
+            return look == null ? awaitLook(client, node, body) : CompletableFuture.completedFuture(look);
+        });
+    }
+
+    private static <T> List<T> ofMajority(List<Integer> members, IntFunction<CompletableFuture<T>> ask) {
+        int majority = Shards.majority(members.size());
+        Map<Integer, T> given = Answers.until(members, ask, all -> all.size() >= majority, Duration.ZERO).join()
+                .given();
         return given.size() >= majority ? List.copyOf(given.values()) : List.of();
     }
 

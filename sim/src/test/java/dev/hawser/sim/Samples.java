@@ -111,7 +111,7 @@ public final class Samples {
                                 new Message.Approval(0, 1, 2, new Lapse(3, 4, 5), batch.seal()),
                                 new Message.Approval(0, 1, 2,
                                         new PurgeRecord(PurgeRecord.Stage.GONE, 3, new Id128(4, 5), 6, Hash.ZERO,
-                                                Hash.ZERO, Hash.ZERO),
+                                                Hash.ZERO, Hash.ZERO, 7),
                                         batch.seal()),
                                 new Message.CommitRequest(5), new Message.CommitAnswer(5, 6),
                                 new Message.StandAside(batch.shard(), 2,

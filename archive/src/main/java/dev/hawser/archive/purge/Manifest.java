@@ -4,45 +4,60 @@ import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Sha256;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The edition that stands for each replaced original. A {@link PurgeRecord} has its digest, so the next purge can tell an earlier
- * edition that has been put back.
+ * What a purge has left of a shard's objects. A {@link PurgeRecord} has its digest, so whoever looks later can tell what has been put back.
+ *
+ * @param term of the last swept entry, or 0
+ * @param attempts of the chain's volumes, each with the number of its objects
+ * @param oldTables those of their objects that have been deleted for good
+ * @param editions the one that stands for each replaced original
  */
-record Manifest(Map<ObjectId, ObjectId> editions) {
+record Manifest(long term, Map<Long, Integer> attempts, Set<ObjectId> oldTables, Map<ObjectId, ObjectId> editions) {
     private static final String PREFIX = "manifest-";
-    private static final int MOST_BYTES = 256 << 20;
 
     /** Null if the store does not give it. */
-    static @Nullable Manifest fetch(ShardObjects objects, Hash digest, Inventory listed) {
-        String name = name(objects, digest);
-        return listed.of(name).stream().filter(copy -> copy.size() > 0 && copy.size() <= MOST_BYTES)
-                .map(copy -> Strays.unlessDamaged(() -> objects.store().get(name, 0, (int) copy.size())))
-                .filter(bytes -> bytes != null && Sha256.of(new WireWriter().raw(bytes)).equals(digest))
-                .map(bytes -> WireReader.whole(bytes, Manifest::read)).findFirst().orElse(null);
+    static @Nullable Manifest fetch(ShardObjects objects, PurgeRecord gone) {
+        byte[] bytes = Strays
+                .unlessDamaged(() -> objects.store().get(name(objects, gone.manifest()), 0, gone.manifestBytes()));
+        return bytes != null && digest(bytes).equals(gone.manifest()) ? WireReader.whole(bytes, Manifest::read) : null;
     }
 
     private static Manifest read(WireReader in) {
-        return new Manifest(in.list(Integer.MAX_VALUE, from -> ObjectId.read(from).inEdition(from.i64())).stream()
-                .collect(Collectors.toMap(ObjectId::original, edition -> edition)));
+        return new Manifest(in.number(),
+                in.list(Integer.MAX_VALUE, from -> Map.entry(from.i64(), from.smallNumber())).stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+                Set.copyOf(in.list(Integer.MAX_VALUE, ObjectId::read)),
+                in.list(Integer.MAX_VALUE, from -> ObjectId.read(from).inEdition(from.i64())).stream()
+                        .collect(Collectors.toMap(ObjectId::original, edition -> edition)));
     }
 
-    /** Returns its digest. If the store loses it, the next purge only takes longer. */
-    Hash store(ShardObjects objects) {
-        WireWriter out = new WireWriter().list(
-                editions.values().stream()
-                        .sorted(Comparator.comparingLong(ObjectId::attempt).thenComparingInt(ObjectId::number))
-                        .toList(),
-                (edition, to) -> edition.write(to).i64(edition.edition()));
-        Hash digest = Sha256.of(out);
-        objects.put(name(objects, digest), out.array(), out.size());
-        return digest;
+    byte[] toBytes() {
+        return new WireWriter().number(term)
+                .list(List.copyOf(new TreeMap<>(attempts).entrySet()),
+                        (each, to) -> to.i64(each.getKey()).number(each.getValue()))
+                .list(sorted(oldTables), ObjectId::write)
+                .list(sorted(editions.values()), (edition, to) -> edition.write(to).i64(edition.edition())).toBytes();
+    }
+
+    private static List<ObjectId> sorted(Collection<ObjectId> ids) {
+        return ids.stream().sorted(Comparator.comparingLong(ObjectId::attempt).thenComparingInt(ObjectId::number))
+                .toList();
+    }
+
+    static Hash digest(byte[] bytes) {
+        return Sha256.of(new WireWriter().raw(bytes));
     }
 
     static String name(ShardObjects objects, Hash digest) {

@@ -48,7 +48,7 @@ final class PurgePlan {
     final Set<String> newlyOldTables = new HashSet<>();
     private final Set<String> bases = new HashSet<>();
     /** Each attempt that was certified, and the number of its objects. */
-    private final Map<Long, Integer> attempts = new HashMap<>();
+    final Map<Long, Integer> attempts = new HashMap<>();
     private final ShardObjects objects;
     private final PageReader heads;
     /** By tenant, what the removals since the last finished purge may cover. */

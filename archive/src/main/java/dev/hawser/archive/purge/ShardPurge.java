@@ -67,11 +67,13 @@ public final class ShardPurge {
 
     /** That a purge which goes by this base may delete. */
     public static PurgeRecord begun(Base newest, long through, Hash place) {
-        return record(PurgeRecord.Stage.BEGUN, newest, through, place, Hash.ZERO);
+        return record(PurgeRecord.Stage.BEGUN, newest, through, place, Hash.ZERO, 0);
     }
 
-    private static PurgeRecord record(PurgeRecord.Stage stage, Base newest, long through, Hash place, Hash manifest) {
-        return new PurgeRecord(stage, era(newest), newest.history().id(), through, newest.digest(), place, manifest);
+    private static PurgeRecord record(PurgeRecord.Stage stage, Base newest, long through, Hash place, Hash manifest,
+            int manifestBytes) {
+        return new PurgeRecord(stage, era(newest), newest.history().id(), through, newest.digest(), place, manifest,
+                manifestBytes);
     }
 
     /**
@@ -97,6 +99,8 @@ public final class ShardPurge {
         private final PurgePlan plan;
         private final List<String> strayNames;
         private final Map<ObjectId, ObjectId> editions = new HashMap<>();
+        /** With those of earlier purges, whose bases may have been lost since. */
+        private final Set<ObjectId> oldTables = new HashSet<>();
         private final List<String> replaced = new ArrayList<>();
 
         private Planned(Base newest, long through) {
@@ -104,9 +108,11 @@ public final class ShardPurge {
             this.through = through;
             requireNotOvertaken(newest.rulings().purgedThrough(PurgeRecord.Stage.BEGUN));
             PurgeRecord gone = newest.rulings().purge(PurgeRecord.Stage.GONE);
-            Manifest manifest = gone == null ? null : Manifest.fetch(objects, gone.manifest(), listed);
+            Manifest manifest = gone == null ? null : Manifest.fetch(objects, gone);
             editions.putAll(manifest == null ? Map.of() : manifest.editions());
             plan = new PurgePlan(objects, heads, newest, through, gone == null || manifest == null ? 0 : gone.swept());
+            oldTables.addAll(manifest == null ? Set.of() : manifest.oldTables());
+            plan.oldTables.forEach(name -> oldTables.add(Objects.requireNonNull(objects.parse(name))));
             strayNames = listed.all().filter(copy -> plan.isStray(copy.name()) || copy.isUnfinished())
                     .map(Shredder.Copy::name).distinct().toList();
             strays = new Strays(objects, heads, newest, strayNames, followsALoss(newest));
@@ -146,7 +152,7 @@ public final class ShardPurge {
                 PurgeMarks.pointAt(objects, isRecorded ? later : swept);
             }
             // The heads go before the bodies, since no restore can then start from a base that lacks the removals.
-            List<String> deleted = Stream.concat(strayNames.stream(), plan.oldTables.stream().sorted())
+            List<String> deleted = Stream.concat(strayNames.stream(), oldTables.stream().map(objects::name).sorted())
                     .filter(present::has)
                     .toList();
             deleted.forEach(name -> present.of(name).forEach(shredder::delete));
@@ -197,44 +203,26 @@ public final class ShardPurge {
 
         /** Looks at the store afresh, and throws unless it can account for all that is there. */
         public PurgeRecord gone(Hash place) {
-            Set<String> deleted = new HashSet<>(plan.oldTables);
-            deleted.addAll(strayNames);
-            editions.keySet().forEach(original -> deleted.add(objects.name(original)));
-            Inventory.take(objects, shredder).all().forEach(copy -> {
-                if (deleted.contains(copy.name()) || isEarlierEdition(copy)) {
-                    throw stillHas(copy.name());
-                } else if (!isKnown(copy)) {
-                    throw new StoreException(StoreException.Kind.UNAVAILABLE, "the archive has " + copy.name()
-                            + ", which Hawser did not write and which may hold removed events; delete it");
-                }
-            });
+            Base swept = plan.swept();
+            Manifest left = new Manifest(swept == null ? 0 : swept.end().term(), plan.attempts, oldTables, editions);
+            Set<String> deleted = Set.copyOf(strayNames);
+            // A node may be uploading, but only what is from after its wipe. An overtaken purge writes a file before it finds the name taken.
+            new LastLook(objects, through, left).require(Inventory.take(objects, shredder).all()
+                    .filter(copy -> !copy.isUnfinished() || deleted.contains(copy.name())
+                            || copy.name().matches("purged/[0-9]+/[0-9a-f]{16}-[0-9]+/.*")));
             // Both listings may be short.
             Stream.of(replaced, strayNames, plan.newlyOldTables).flatMap(Collection::stream).sorted()
                     .filter(name -> Inventory.gives(objects, name)).findFirst().ifPresent(name -> {
-                        throw stillHas(name);
+                        throw LastLook.stillHas(name);
                     });
-            return record(PurgeRecord.Stage.GONE, newest, through, place, new Manifest(editions).store(objects));
+            byte[] manifest = left.toBytes();
+            Hash digest = Manifest.digest(manifest);
+            objects.put(Manifest.name(objects, digest), manifest, manifest.length);
+            PurgeRecord gone = record(PurgeRecord.Stage.GONE, newest, through, place, digest, manifest.length);
+            if (Manifest.fetch(objects, gone) == null) {
+                throw StoreException.wrong(Manifest.name(objects, digest), "it is not what was to be stored");
+            }
+            return gone;
         }
-
-        /** Or may be one: an overtaken purge writes a file before it finds the name taken. */
-        private boolean isEarlierEdition(Shredder.Copy copy) {
-            EditionName name = EditionName.parse(copy.name());
-            return name == null
-                    ? copy.isUnfinished() && copy.name().matches("purged/[0-9]+/[0-9a-f]{16}-[0-9]+/.*")
-                    : copy.size() != 0 && !name.isClaim() && name.isBefore(through)
-                            && !name.edition().equals(editions.get(name.edition().original()));
-        }
-
-        /** Whatever a node has begun to upload since the listing is from after its wipe. */
-        private boolean isKnown(Shredder.Copy copy) {
-            String name = copy.name();
-            return copy.size() == 0 || copy.isUnfinished() || Strays.objectOf(objects, name) != null
-                    || objects.parseBase(name) != null || PurgeMarks.isOne(name) || Manifest.isOne(objects, name);
-        }
-    }
-
-    private static StoreException stillHas(String name) {
-        return new StoreException(StoreException.Kind.UNAVAILABLE,
-                "the archive has " + name + " again, or has not deleted it; run this again");
     }
 }

@@ -66,14 +66,14 @@ public final class Strays {
     /** Whether an upload that has no base is shown to hold only what the live log has. Its chain says so, or else each of its objects. */
     private boolean isAbandoned(ArchivedLog live, List<ObjectId> upload) {
         Predicate<ObjectId> isDuplicate = object -> Boolean.TRUE.equals(unlessDamaged(() -> {
-            List<LogPosition> entries = entries(object);
+            List<LogPosition> entries = entries(objects, object);
             return !entries.isEmpty() && entries.stream().allMatch(entry -> isIn(live, entry));
         }));
         return upload.stream().filter(object -> object.number() == 0).anyMatch(isDuplicate)
                 || upload.stream().allMatch(isDuplicate);
     }
 
-    private List<LogPosition> entries(ObjectId object) {
+    static List<LogPosition> entries(ShardObjects objects, ObjectId object) {
         byte[] bytes = objects.read(object, 0, 2 * Volume.MAX_BYTES);
         List<LogPosition> entries = new ArrayList<>();
         for (WireReader in = new WireReader(bytes); in.hasMore();) {

@@ -38,6 +38,21 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
     public record Link(Header header, LogPosition position, Id128 owner, int page, @Nullable Body body,
             @Nullable Seal seal) {}
 
+    /** What the first few bytes of a page say of its first entry. Nothing proves it. */
+    public record Start(int shard, long index, long term) {
+        /** Every page is longer. */
+        public static final int MOST_BYTES = 80;
+
+        public static Start read(WireReader in) {
+            int shard = Shards.read(in);
+            var _ = in.number();
+            long index = in.number();
+            var _ = Hash.read(in);
+            var _ = in.smallNumber();
+            return new Start(shard, index, in.number());
+        }
+    }
+
     public static PageReader.Kind<ChainPage> kind(Hash cluster) {
         return new PageReader.Kind<>(ChainPage.class, page -> read(cluster, new WireReader(page)));
     }

@@ -3,16 +3,21 @@ package dev.hawser.archive.shard;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.archive.purge.LastLook;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.Volume;
+import dev.hawser.protocol.archive.ObjectId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +111,86 @@ class LastLookTest {
         assertTrue(older.stream().filter(name -> name.contains("base-")).allMatch(removing.stored::containsKey));
         removing.assertTheRestReads(shard.log());
         removing.audit();
+    }
+
+    @Test
+    void eachObjectThatIsPutBackIsFoundAndTheNextPurgeDeletesIt() {
+        removing.erase(1, "s5");
+        Map<String, byte[]> backup = new TreeMap<>(removing.stored);
+        removing.purge();
+        backup.putAll(removing.stored);
+        removing.removeOfEachScope();
+        removing.purge();
+        assertNull(objection());
+        backup.keySet().removeIf(name -> removing.stored.containsKey(name) || name.contains("manifest"));
+        assertTrue(backup.keySet().stream().anyMatch(name -> name.startsWith("purged/")), "an earlier edition");
+
+        backup.forEach((name, bytes) -> {
+            removing.stored.put(name, bytes);
+            assertTrue(String.valueOf(objection()).contains(name), name);
+            removing.purge();
+            assertNull(objection());
+        });
+        removing.assertPurged();
+    }
+
+    @Test
+    void eachLateObjectOfAnAbandonedUploadIsFound() {
+        Set<String> before = Set.copyOf(removing.stored.keySet());
+        Volume volume = shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "late", 1, new byte[9]));
+        shard.archive(volume);
+        Map<String, byte[]> late = new TreeMap<>();
+        removing.stored.forEach((name, bytes) -> {
+            if (!before.contains(name) && !name.contains("base-")) {
+                late.put(name.replaceFirst("\\w{16}", "0".repeat(16)), bytes);
+            }
+        });
+        assertTrue(late.size() >= 4, "the chain, the bodies, the index and the heads");
+        removing.erase(0, "late");
+        removing.purge();
+
+        late.forEach((name, bytes) -> {
+            removing.stored.put(name, bytes);
+            assertTrue(String.valueOf(objection()).contains(name), name);
+            removing.stored.remove(name);
+        });
+    }
+
+    /** It goes on past the sweep, in the terms from before the recovery or the restore. */
+    @Test
+    void soIsAVolumeOfAnotherHistory() {
+        shard.term = 2;
+        removing.erase(0, "s3");
+        removing.purge();
+        shard.term = 1;
+        shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "s3", 1, new byte[9])).upload(shard.objects, 7);
+        assertNotNull(objection());
+    }
+
+    @Test
+    void laterVolumesAndAnUploadUnderWayAreAccountedFor() {
+        removing.removeOfEachScope();
+        removing.purge();
+        shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "new", 1, new byte[9])));
+        shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "new", 1, new byte[9])).upload(shard.objects,
+                7);
+        assertNotNull(removing.stored.remove(shard.objects.name(new ObjectId(7, 0))));
+        assertNull(objection());
+    }
+
+    @Test
+    void nothingIsGoneWithoutTheManifestOrTheStore() {
+        removing.removeOfEachScope();
+        removing.purge();
+        shard.store.set(FaultyStore.Fault.DOWN, 1);
+        assertNotNull(objection());
+        shard.store.heal();
+        removing.stored.keySet().removeIf(name -> name.contains("manifest"));
+        assertNotNull(objection());
+    }
+
+    private String objection() {
+        return LastLook.objection(shard.objects, removing.gone);
     }
 
     @Test

@@ -28,12 +28,12 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.PurgeOrders;
-import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.Ruling;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -207,9 +207,9 @@ public final class ArchivePurge extends AdminCommand {
                     return 0;
                 }
                 do {
-                    List<PurgeProgress> answers = Wipes.progress(admin.client(), shard, members(shard));
+                    List<Long> answers = Wipes.begun(admin.client(), shard, members(shard));
                     if (!answers.isEmpty()) {
-                        return answers.stream().mapToLong(PurgeProgress::begun).max().orElseThrow();
+                        return Collections.max(answers);
                     }
                     lookAtMembers();
                 } while (deadline.pause());

@@ -4,14 +4,16 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.ErasurePage;
 import dev.hawser.admin.Wipes;
 import dev.hawser.cli.archive.StoreOptions;
+import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.records.Credential;
-import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.Removal;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -29,10 +31,12 @@ public final class ErasureList extends AdminCommand {
         }
     }
 
+    private static final SecureRandom RANDOM = new SecureRandom();
+
     @Parameters(paramLabel = "TENANT", description = "The tenant's name.")
     private String tenant = "";
 
-    /** It no longer reads the store, and callers may still pass these. */
+    /** The nodes read the store for it, and callers may still pass these. */
     @Mixin
     @SuppressWarnings("UnusedVariable")
     private StoreOptions stores = new StoreOptions();
@@ -67,13 +71,17 @@ public final class ErasureList extends AdminCommand {
         }));
     }
 
-    /** A node's disk may have been put back since, so the record is not enough by itself. */
+    /** An object may have been put back since, as may a node's disk, so the record is not enough by itself. */
     private long recorded(Admin admin, int shard, List<Integer> members) {
-        List<PurgeProgress> answers = Wipes.progress(admin.client(), shard, members);
-        if (answers.isEmpty()) {
-            terminal().note("hawser: nothing of shard " + shard
-                    + " is shown as gone, since no majority of its members says how far it is purged");
+        List<Wipes.Look> looks = Wipes.look(admin.client(), shard, members, RANDOM.nextLong());
+        String objection = looks.isEmpty()
+                ? "no majority of its members says how far it is purged"
+                : looks.stream().map(Wipes.Look::objection).filter(Objects::nonNull).findFirst().orElse(null);
+        if (objection != null) {
+            terminal().note(
+                    "hawser: nothing of shard " + shard + " is shown as gone, since " + Terminal.printable(objection));
+            return 0;
         }
-        return answers.stream().mapToLong(PurgeProgress::gone).min().orElse(0);
+        return looks.stream().mapToLong(Wipes.Look::recorded).min().orElseThrow();
     }
 }

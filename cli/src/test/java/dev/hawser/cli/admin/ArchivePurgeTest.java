@@ -33,10 +33,12 @@ class ArchivePurgeTest {
     void neighboursAreReadMovedAndRestoredAfterAPurge() throws Exception {
         Path vault = dir.resolve("vault");
         Path next = dir.resolve("next");
+        Path backup = dir.resolve("backup");
         try (var cluster = archiving(dir, 1, Map.of())) {
             assertTrue(cluster.ok(PURGE).out().contains("nothing to purge"));
             writeAndDelete(cluster);
             Vaults.copy(vault, next);
+            Vaults.copy(vault, backup);
             cluster.ok(PURGE);
             assertEquals(List.of(), withSecret(vault));
             assertReads(cluster, "12", 1, 2, 3);
@@ -52,10 +54,16 @@ class ArchivePurgeTest {
             cluster.ok(PURGE);
             assertTrue(cluster.ok("erasure list leaver").out().contains(" gone "));
             assertEquals(List.of(), withSecret(next));
+            Vaults.copy(backup, next);
+            assertNotEquals(List.of(), withSecret(next));
+            assertTrue(cluster.ok("erasure list leaver").out().contains(" hidden "));
+            cluster.ok(PURGE);
+            assertEquals(List.of(), withSecret(next));
             append(cluster, '3');
             assertReads(cluster, "123", 1, 2, 3);
             cluster.ok("export acme --out " + dir.resolve("acme.export"));
             flush(cluster);
+            assertTrue(cluster.ok("erasure list leaver").out().contains(" gone "));
             cluster.stop(1, 2, 3);
             cluster.ok(Vaults.restore(next, dir.resolve("bundles"), 3) + " --expect " + dir.resolve("acme.export"));
         }

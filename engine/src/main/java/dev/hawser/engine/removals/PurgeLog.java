@@ -49,7 +49,7 @@ public record PurgeLog(Loop loop, Approvals approvals) {
             PurgeRecord gone = rulings.purge(PurgeRecord.Stage.GONE);
             if (shard.isAnswering()) {
                 result.complete(new PurgeProgress(rulings.purgedThrough(PurgeRecord.Stage.BEGUN),
-                        gone != null && gone.place().equals(loop.directory.archivePlace()) ? gone.swept() : 0));
+                        gone != null && gone.place().equals(loop.directory.archivePlace()) ? gone : null));
             } else {
                 refuse.run();
             }

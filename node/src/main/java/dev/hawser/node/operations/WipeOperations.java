@@ -38,8 +38,10 @@ record WipeOperations(Engine engine, Path data) {
         operations.registerForAdmins(Wipes.SETTLE, (_, call) -> new Reply.Result(new WireWriter()
                 .bool(engine.histories().settle(WireReader.whole(call.body(), WireReader::i64))).toBytes()));
         operations.registerForAdmins(Wipes.RECORD, (_, call) -> record(new WireReader(call.body())));
-        operations.registerForAdmins(Wipes.PROGRESS, operations.onceCurrent((_, call) -> progress(call.body())),
-                Access.MONITOR);
+        operations.registerForAdmins(Wipes.BEGUN, operations.onceCurrent((_, call) -> begun(call.body())));
+        ArchiveLooks looks = new ArchiveLooks(engine);
+        operations.registerForAdmins(Wipes.LOOK,
+                operations.onceCurrent((_, call) -> look(looks, new WireReader(call.body()))), Access.MONITOR);
         operations.registerForAdmins(Wipes.DROP_CACHES, (_, _) -> {
             engine.histories().dropCaches();
             return new Reply.Result(new byte[0]);
@@ -86,11 +88,18 @@ record WipeOperations(Engine engine, Path data) {
         return new Reply.Result(new byte[0]);
     }
 
-    private Reply progress(byte[] body) throws InterruptedException {
+    private Reply begun(byte[] body) throws InterruptedException {
         int shard = WireReader.whole(body, Shards::read);
         requireShards(List.of(shard));
         return new Reply.Result(
-                ProofOperations.fromMajority(shard, engine.purgeProgress(shard)).write(new WireWriter()).toBytes());
+                new WireWriter().number(ProofOperations.fromMajority(shard, engine.purgeProgress(shard)).begun())
+                        .toBytes());
+    }
+
+    private Reply look(ArchiveLooks looks, WireReader in) throws InterruptedException, ExecutionException {
+        int shard = Shards.read(in);
+        requireShards(List.of(shard));
+        return new Reply.Result(new WireWriter().optional(looks.ask(shard, in.i64()), Wipes.Look::write).toBytes());
     }
 
     private void requireShards(Collection<Integer> shards) {

@@ -13,10 +13,10 @@ import java.util.List;
  * @param swept the last entry of the base whose removals it is about, or 0
  * @param base the digest of the newest base that the purge went by
  * @param place of the archive, as the directory names it
- * @param manifest the digest of the list of the editions that stand; zero unless it is gone
+ * @param manifest the digest of the list of what the purge has left; zero unless it is gone
  */
 public record PurgeRecord(Stage stage, long era, Id128 history, long swept, Hash base, Hash place,
-        Hash manifest) implements Ruling {
+        Hash manifest, int manifestBytes) implements Ruling {
     /** To every tenant, it is a neighbour's entry. */
     public static final Id128 OWNER = new Id128(0, 2);
 
@@ -51,11 +51,12 @@ public record PurgeRecord(Stage stage, long era, Id128 history, long swept, Hash
     @Override
     public WireWriter write(WireWriter out) {
         return manifest.write(
-                place.write(base.write(history.write(out.u8(KIND).u8(stage.ordinal()).number(era)).number(swept))));
+                place.write(base.write(history.write(out.u8(KIND).u8(stage.ordinal()).number(era)).number(swept))))
+                .number(manifestBytes);
     }
 
     static PurgeRecord readFields(WireReader in) {
         return new PurgeRecord(in.choice(List.of(Stage.values())), in.number(), Id128.read(in), in.number(),
-                Hash.read(in), Hash.read(in), Hash.read(in));
+                Hash.read(in), Hash.read(in), Hash.read(in), in.smallNumber());
     }
 }

@@ -80,7 +80,7 @@ class RulingsTest {
     }
 
     private static PurgeRecord purge(PurgeRecord.Stage stage, long swept) {
-        return new PurgeRecord(stage, 0, Id128.ZERO, swept, Hash.ZERO, Hash.ZERO, Hash.ZERO);
+        return new PurgeRecord(stage, 0, Id128.ZERO, swept, Hash.ZERO, Hash.ZERO, Hash.ZERO, 0);
     }
 
     @Test

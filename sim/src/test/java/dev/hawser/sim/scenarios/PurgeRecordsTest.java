@@ -31,6 +31,7 @@ import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.PurgeOrders;
 import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.sim.faults.PurgeCommand;
 import dev.hawser.sim.world.Boot;
@@ -87,9 +88,9 @@ class PurgeRecordsTest {
             String admin = s.world.keys.adminKey();
             assertFalse(commits(s, sound, new Removing(s).eraser));
             for (PurgeRecord record : List.of(ShardPurge.begun(newestBase(s), 1, Hash.ZERO),
-                    new PurgeRecord(PurgeRecord.Stage.BEGUN, 1, Id128.ZERO, 1, Hash.ZERO, place, Hash.ZERO),
-                    new PurgeRecord(PurgeRecord.Stage.BEGUN, 0, new Id128(1, 2), 1, Hash.ZERO, place, Hash.ZERO),
-                    new PurgeRecord(PurgeRecord.Stage.GONE, 0, Id128.ZERO, 1, Hash.ZERO, place, Hash.ZERO))) {
+                    new PurgeRecord(PurgeRecord.Stage.BEGUN, 1, Id128.ZERO, 1, Hash.ZERO, place, Hash.ZERO, 0),
+                    new PurgeRecord(PurgeRecord.Stage.BEGUN, 0, new Id128(1, 2), 1, Hash.ZERO, place, Hash.ZERO, 0),
+                    new PurgeRecord(PurgeRecord.Stage.GONE, 0, Id128.ZERO, 1, Hash.ZERO, place, Hash.ZERO, 0))) {
                 assertFalse(commits(s, record, admin), record::toString);
             }
             assertFalse(commits(s, PurgeOrders.ofLostTenant(new Removing(s).tenant().id(), Stage.TENANT), admin));
@@ -225,6 +226,28 @@ class PurgeRecordsTest {
             KnownBug.shows("it stays behind",
                     () -> assertTrue(s.last(others.getFirst()).index() >= last, "it stays behind"));
             s.endsDown();
+        });
+    }
+
+    @Test
+    void aTenantWhoseNameEndsAsALostOnesIsDeleted() {
+        playKeeping((s, _) -> {
+            String name = "acme (lost)";
+            Removing removing = new Removing(s);
+            s.operator.createTenant(name, 1, _ -> {});
+            s.recover();
+            assertNull(removing.order(new Change.DeleteTenant(name)));
+            s.until("the shard has the deletion", () -> !removing.committed(Removal.class).isEmpty());
+        });
+    }
+
+    @Test
+    void aDeletionThatTheShardLacksIsNotGone() {
+        playKeeping((s, archivist) -> {
+            markAndArchive(s, archivist);
+            s.dam(Message.ApprovalRequest.class, s.nodes.toArray(Machine[]::new));
+            assertNull(new Removing(s).order(new Change.DeleteTenant(Stage.TENANT)));
+            assertTrue(String.valueOf(purge(s, STEADILY)).contains("yet to carry out the deletion"));
         });
     }
 
