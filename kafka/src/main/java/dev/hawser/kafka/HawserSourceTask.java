@@ -45,7 +45,7 @@ public final class HawserSourceTask extends SourceTask {
 
     @Override
     public void commitRecord(SourceRecord record, @Nullable RecordMetadata written) {
-        trials.settle(record, written != null);
+        trials.settle(record);
     }
 
     /** Only a worker that writes in transactions commits between polls. It gives no verdict on a lone record that was filtered out. */

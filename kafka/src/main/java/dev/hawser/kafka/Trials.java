@@ -1,28 +1,26 @@
 package dev.hawser.kafka;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.connect.header.Header;
 import org.apache.kafka.connect.source.SourceRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back whatever follows a record that Kafka may refuse, until Kafka has taken that one. Outside a transaction, the later ones
- * would be written ahead of it. A record is on trial if it is larger than any that its topic has taken, as each topic's first is.
+ * Holds back a stream's next record, and whatever follows that, until Kafka has taken the one before. Kafka may refuse any record, and
+ * outside a transaction the later ones would be written ahead of it.
  */
 final class Trials {
-    /** Above this, one record's size says little of another's, since the limit applies after compression. */
-    static final int ALWAYS_BYTES = 256 << 10;
-    private static final int HEADER_FRAME_BYTES = 4;
+    private record Stream(String topic, Object key) {
+        Stream(SourceRecord record) {
+            this(record.topic(), record.key());
+        }
+    }
 
     private final ArrayDeque<SourceRecord> waiting = new ArrayDeque<>();
-    private final Map<String, Long> largestTaken = new HashMap<>();
-    private @Nullable SourceRecord onTrial;
+    private final Set<Stream> onTrial = new HashSet<>();
     private boolean ended;
 
     synchronized boolean isEmpty() {
@@ -33,51 +31,32 @@ final class Trials {
         waiting.addAll(records);
     }
 
-    /** Those that may be sent now. It waits so long for the verdict on a trial. */
+    /** Those that may be sent now. It waits so long for the first. */
     synchronized List<SourceRecord> next(long waitNanos) throws InterruptedException {
-        for (long end = System.nanoTime() + waitNanos; onTrial != null && end - System.nanoTime() > 0;) {
+        for (long end = System.nanoTime() + waitNanos; isHeld() && end - System.nanoTime() > 0;) {
             TimeUnit.NANOSECONDS.timedWait(this, end - System.nanoTime());
         }
         List<SourceRecord> records = new ArrayList<>();
-        while (onTrial == null && !waiting.isEmpty()) {
-            SourceRecord record = waiting.remove();
-            records.add(record);
-            if (!ended && size(record) > Math.min(ALWAYS_BYTES,
-                    largestTaken.getOrDefault(record.topic(), 0L))) {
-                onTrial = record;
-            }
+        while (!waiting.isEmpty() && (ended || onTrial.add(new Stream(waiting.element())))) {
+            records.add(waiting.remove());
         }
         return records;
+    }
+
+    private boolean isHeld() {
+        return !waiting.isEmpty() && onTrial.contains(new Stream(waiting.element()));
     }
 
     /** Holds nothing back from now on. */
     synchronized void end() {
         ended = true;
-        onTrial = null;
+        onTrial.clear();
     }
 
-    /** From any thread. A record is not {@code taken} if a transformation has left it out. Of a refusal, Connect fails the task. */
-    @SuppressWarnings("ReferenceEquality")
-    synchronized void settle(SourceRecord record, boolean taken) {
-        if (record == onTrial) {
-            if (taken) {
-                largestTaken.merge(record.topic(), size(record), Math::max);
-            }
-            onTrial = null;
+    /** From any thread: Kafka has taken the record, or a transformation has left it out. Of a refusal, Connect fails the task. */
+    synchronized void settle(SourceRecord record) {
+        if (onTrial.remove(new Stream(record))) {
             notifyAll();
         }
-    }
-
-    /** About how many bytes it has in Kafka. */
-    private static long size(SourceRecord record) {
-        long size = size(record.key()) + size(record.value());
-        for (Header header : record.headers()) {
-            size += size(header.key()) + size(header.value()) + HEADER_FRAME_BYTES;
-        }
-        return size;
-    }
-
-    private static long size(@Nullable Object part) {
-        return (part instanceof byte[] bytes ? bytes : String.valueOf(part).getBytes(StandardCharsets.UTF_8)).length;
     }
 }

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -152,16 +153,44 @@ class SourceIT extends Rig {
             hawser.append("large", "a", "Paid", "3");
             plain.put("large", hawser.source("large", "producer.override.max.request.size=1100000"));
             eventually(() -> plain.awaitFailure("large", "the server will accept"));
-            broker.admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "large-out"),
-                    List.of(new AlterConfigOp(new ConfigEntry("max.message.bytes", "1100000"),
-                            AlterConfigOp.OpType.SET))))
-                    .all().get();
+            setLimit("large-out", 1_100_000);
             plain.call("POST", "/connectors/large/tasks/0/restart", null);
             // This worker promises only at least once.
             assertEquals(List.of(1, large.length(), 2), broker
                     .read("large-out", records -> !records.isEmpty() && records.getLast().value().equals("3")).stream()
                     .map(record -> record.value().length()).distinct().toList());
+
+            assertOrderOutlastsALowerLimit(plain);
         }
+    }
+
+    /** The refused record is no larger than one that the topic has taken. */
+    private static void assertOrderOutlastsALowerLimit(ConnectWorker plain) throws Exception {
+        hawser.createTenant("lowered", 1);
+        broker.createTopic("lowered-out", 1);
+        plain.put("lowered", hawser.source("lowered"));
+        hawser.client.append("lowered", "a", List.of(Event.binary("1", "Scanned", new byte[60_000])));
+        broker.read("lowered-out", 1);
+        setLimit("lowered-out", 10_000);
+        hawser.client.append("lowered", "a",
+                List.of(Event.binary("2", "Scanned", new byte[50_000]), Event.json("3", "Paid", "3")));
+        plain.awaitFailure("lowered", "the server will accept");
+        setLimit("lowered-out", 100_000);
+        plain.call("POST", "/connectors/lowered/tasks/0/restart", null);
+        Function<List<ConsumerRecord<String, String>>, List<String>> ids = records -> records.stream()
+                .map(record -> headers(record).get("hawser.id")).distinct().toList();
+        assertEquals(List.of("1", "2", "3"),
+                ids.apply(broker.read("lowered-out", records -> ids.apply(records).size() == 3)));
+    }
+
+    private static void setLimit(String topic, int bytes) throws Exception {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        broker.admin.incrementalAlterConfigs(Map.of(resource,
+                List.of(new AlterConfigOp(new ConfigEntry("max.message.bytes", "" + bytes), AlterConfigOp.OpType.SET))))
+                .all().get();
+        eventually(() -> assertEquals("" + bytes,
+                broker.admin.describeConfigs(List.of(resource)).all().get().get(resource).get("max.message.bytes")
+                        .value()));
     }
 
     @Test
