@@ -7,8 +7,6 @@
   compare metadata, so another record with an old id is a bad record. `hawser.topic.generations` gives a remade topic its own ids.
 - **Rejected.** A digest in the id, with which all that the last release stored would be stored again after a reset. Storing a conflicting record under a longer id, with which a
   changed transformation would double a topic.
-- **Still open.** If the operator leaves the generation out, a record that equals an old one in every byte is taken for a redelivery. 
-  `SinkIT.aRecordOfARemadeTopicThatIsTheSameInEveryByteIsNewToo` shows it, as an expected failure.
 - **Tests.** `SinkIT.aBadRecordThatIsTooLargeForTheDeadLettersStopsTheTask` and `aRecordOfARemadeTopicIsNotTakenForAnotherOfTheSameTime`.
 - **Cost.** A transformation that gives a redelivery other headers now makes it a bad record. The comparison needs level 5.
 - **What a second tester broke.** The first fix measured each bad record against the producer's limit. With `DropHeaders`, a model tester's record was small in the task and large in
@@ -19,15 +17,18 @@
 - **The same in Connect's own stages.** A record that a converter or a transformation refuses never reaches the task, and nobody waits for its letter. So a tolerant sink
   that has either must have Connect log such a record's offset (`SettingsIT`).
 
-## Why the remade topic is still open
+## The remade topic's identical record
 
-No fix is possible within Connect's interface for a sink. Take two runs of the manual's steps: stop, reset the offsets, resume. In one the topic stays, and in the other it is made again
-with the same records. By the source of Connect 4.4.0, the connector and its task get the same calls with the same arguments in both. `SinkRecord` has no topic id and no leader epoch,
-`SinkTaskContext` has only names, and `alterOffsets` is called alike. One run must store nothing, and the other everything. To refuse both would also refuse a crash before the first commit.
+If the operator left the generation out, a record that equalled an old one in every byte was taken for a redelivery. No fix is possible within Connect's interface: by the source of 4.4.0, a sink
+gets the same calls whether its topic stayed or was made again.
 
-A fix outside that interface is possible, and was not built. It needs two parts:
-
-1. **The topic's id.** The task could read it from its consumer's private fields, which any release of Kafka may change. Or an `Admin` client could ask for it, which needs the brokers'
-   addresses and credentials in each connector's settings, or an interceptor that hands over the consumer's.
-2. **A place for it.** In the event's id, it would have all that earlier releases stored written again after a reset. In the metadata, it would make those redeliveries conflicts, so each
-   would have to be tried again without it.
+- **Fix.** `WorkerConsumer` takes the topic's id from the private fields of the task's consumer, and the task fails at its start where it cannot. The first topic of a name to reach a tenant claims the name with an
+  append to `$hawser/claims` (`TopicClaims`). Its events keep the old ids, so nothing that an earlier release stored is written again. Any other gets `id_conflict`, and puts its id in its events' ids.
+- **The same mistake elsewhere.** A topic that was made again under a running task was read from the old offset. The task now starts again when the id changes, and commits the id beside each offset (`OffsetNote`).
+- **Rejected.** An `Admin` client, which needs the brokers' credentials in each connector, and may see another topic than the consumer did. The id in the metadata, with which each redelivery of an earlier release needs three tries,
+  and a changed transformation looks like a new topic. A claim on each shard, since a key delimiter can put every reserved name on one.
+- **Tests.** In `SinkIT`: `aRecordOfARemadeTopicThatIsTheSameInEveryByteIsNewToo`, which was the expected failure, and `aTopicThatIsMadeAgainUnderARunningTaskIsReadFromItsStart`, with both of Kafka's group protocols.
+- **Cost.** One append for each tenant and topic when a task starts, which needs the archive once the claim is trimmed. Below level 5, one refused append for each batch. The plugin depends on three private fields of Kafka's.
+  A mirror's records count as new.
+- **Limits.** A topic that is made again before it has a claim still needs `hawser.topic.generations`: below level 5, or before its first record since the upgrade, or if a restore lost the claim.
+  Nothing that an earlier release stored names its topic's id, so nothing can tell.

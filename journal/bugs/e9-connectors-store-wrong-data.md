@@ -6,11 +6,18 @@
 - **Cause.** Connect's unsafe defaults were accepted. One refusal condemned all of a tenant's later records. Kafka's refusals come late. The list of refusals that are a record's
   fault lacked `erased`.
 - **Fix.** `UnsafeSettings` refuses such settings, at creation and at a task's start. Each record gets its own verdict, by a switch with no default. `Trials` holds events back
-  behind a record that is its topic's largest yet.
-- **Still open.** Without transactions, an event can still overtake a smaller record that is refused because the limit was lowered, or because of compression. A dead letter that is
-  delivered again is judged again.
+  behind a record that Kafka may refuse.
 - **Tests.** `SettingsIT`, `SourceIT.anEventThatKafkaRefusesIsNotSkipped`, and in `SinkIT` the tests of erased streams, of a frozen tenant and of a credential that only reads.
-- **Cost.** Existing connectors may need new settings. A source without transactions waits for each event of over 256 KiB.
+- **Cost.** Existing connectors may need new settings.
+
+## What the first fix left
+
+| What was wrong | Fix | Test | Cost |
+|---|---|---|---|
+| Without transactions, an event overtook a record that was refused because the limit was lowered, or because of compression. | No size shows what Kafka will take. So each stream has one record under way at most. | `SourceIT.anEventThatKafkaRefusesIsNotSkipped`, its last part | One event of a stream for each round trip and `linger.ms`. Workers with transactions do not pay it. |
+| A dead letter that came again after a crash was judged again, and stored if its tenant had been unfrozen. | The task first commits the bad offsets in its offset's metadata (`OffsetNote`), and a later task keeps to them. | `SinkIT.aDeadLetterIsNotStoredWhenItComesAgain` | A commit in Kafka for each 200 bad records, and for each batch that has any. |
+
+A crash between a batch's writes and that commit can still store a refused record behind a later one of its stream, if its tenant was unfrozen within that batch. It is then no dead letter.
 
 ## Later finds
 

@@ -22,11 +22,15 @@ public final class Limits {
     public static final int PAGE_BYTES = 1 << 20;
     public static final int TENANT_SHARDS = 256;
 
-    /** Feeds leave out streams whose names start with this, so they take nothing but saved positions. */
+    /** Feeds leave out streams whose names start with this, so they take nothing but saved positions and claims. */
     public static final String RESERVED_PREFIX = "$hawser/";
     public static final String POSITION_PREFIX = RESERVED_PREFIX + "position/";
     public static final String POSITION_TYPE = "PositionSaved";
+    /** From level 5. A writer learns whether it was the first to use an id here with its data, even if it cannot read. */
+    public static final String CLAIMS = RESERVED_PREFIX + "claims";
+    public static final String CLAIM_TYPE = "Claimed";
 
+    private static final int CLAIM_BYTES = 64;
     private static final String RESERVED = "stream names that start with " + RESERVED_PREFIX
             + " are reserved; choose another name";
 
@@ -59,7 +63,8 @@ public final class Limits {
         if (problem == null && events.size() > 1) {
             problem = repeatedId(events);
         }
-        if (problem == null && append.stream().startsWith(RESERVED_PREFIX) && !savesPosition(append)) {
+        if (problem == null && append.stream().startsWith(RESERVED_PREFIX) && !savesPosition(append)
+                && !claims(append)) {
             problem = RESERVED;
         }
         if (problem != null) {
@@ -140,7 +145,7 @@ public final class Limits {
 
     /** Returns why one append of a batch is refused, or null. */
     public static Reply.@Nullable Failure checkInBatch(Request.Append append) {
-        return append.stream().startsWith(RESERVED_PREFIX)
+        return append.stream().startsWith(RESERVED_PREFIX) && !claims(append)
                 ? Reply.Failure.of(ErrorCode.BAD_REQUEST, RESERVED)
                 : check(append);
     }
@@ -154,6 +159,11 @@ public final class Limits {
             }
         }
         return null;
+    }
+
+    private static boolean claims(Request.Append append) {
+        return append.stream().equals(CLAIMS) && append.events().stream()
+                .allMatch(event -> event.type().equals(CLAIM_TYPE) && event.size() <= CLAIM_BYTES);
     }
 
     private static boolean savesPosition(Request.Append append) {

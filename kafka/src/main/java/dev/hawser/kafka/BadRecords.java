@@ -17,12 +17,16 @@ import org.slf4j.LoggerFactory;
 final class BadRecords {
     private static final Logger LOG = LoggerFactory.getLogger(BadRecords.class);
     private static final int TRIES = 3;
+    /** A broker takes 4,096 characters beside an offset by default. */
+    private static final int CONDEMNED_AT_ONCE = 200;
 
     private final SinkTaskContext context;
+    private final Partitions partitions;
     private final boolean tolerant;
     private final boolean hasDeadLetters;
 
-    BadRecords(SinkTaskContext context, Map<String, String> settings) {
+    BadRecords(SinkTaskContext context, Partitions partitions, Map<String, String> settings) {
+        this.partitions = partitions;
         this.context = context;
         tolerant = UnsafeSettings.isTolerant(settings);
         hasDeadLetters = UnsafeSettings.has(settings, "errors.deadletterqueue.topic.name");
@@ -32,20 +36,32 @@ final class BadRecords {
         return tolerant;
     }
 
-    /** Returns once each is logged, and is in the dead letter topic if there is one. */
-    void report(List<BadRecord> records) throws InterruptedException {
+    /** Returns true once each is logged, and is in the dead letter topic if there is one. After false, ask again. */
+    boolean report(List<BadRecord> all) throws InterruptedException {
+        List<BadRecord> records = all.stream().filter(bad -> !partitions.isSettled(bad.source())).toList();
+        if (!tolerant && !records.isEmpty()) {
+            throw records.get(0).error();
+        }
+        for (int from = 0; from < records.size(); from += CONDEMNED_AT_ONCE) {
+            List<BadRecord> some = records.subList(from, Math.min(records.size(), from + CONDEMNED_AT_ONCE));
+            if (!partitions.condemn(some.stream().map(BadRecord::source).toList())) {
+                return false;
+            }
+            skip(some);
+        }
+        return true;
+    }
+
+    private void skip(List<BadRecord> records) throws InterruptedException {
         List<Future<Void>> reports = new ArrayList<>();
         for (BadRecord bad : records) {
-            if (!tolerant) {
-                throw bad.error();
-            }
             LOG.warn("Skipping a record, since errors.tolerance is all. {}", bad.error().getMessage());
             // Connect has a reporter only if it has a dead letter queue or an error log.
             ErrantRecordReporter reporter = context.errantRecordReporter();
             if (reporter != null) {
                 reports.add(send(bad, reporter));
             }
-            // If it came again, it might be stored after all.
+            // So that a crash is less likely to repeat its letter.
             context.requestCommit();
         }
         for (int i = 0; i < reports.size(); i++) {
@@ -63,7 +79,7 @@ final class BadRecords {
      */
     private Future<Void> send(BadRecord bad, ErrantRecordReporter reporter) {
         for (int i = 0; i < TRIES; i++) {
-            Future<Void> report = reporter.report(bad.record(), bad.error());
+            Future<Void> report = reporter.report(bad.source().record(), bad.error());
             if (!hasDeadLetters || !report.isDone()) {
                 return report;
             }

@@ -2,45 +2,67 @@ package dev.hawser.kafka;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.client.HawserException;
 import dev.hawser.client.HistoryGuard;
 import dev.hawser.client.Importer;
 import dev.hawser.kafka.RecordMapper.Write;
+import dev.hawser.kafka.TopicClaims.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.errors.DataException;
-import org.apache.kafka.connect.sink.SinkRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Stores one batch of records, each stream's in order, a little at a time, and finds those that cannot be stored. */
 final class BatchWriter {
     /** A record that is itself at fault. */
-    record BadRecord(SinkRecord record, String cause) {
+    record BadRecord(Delivered source, String cause) {
         DataException error() {
-            return new DataException("Hawser cannot store the record at offset " + record.originalKafkaOffset() + " of "
-                    + record.originalTopic() + "-" + record.originalKafkaPartition() + ": " + cause);
+            return new DataException(
+                    "Hawser cannot store the record at offset " + source.offset() + " of " + source.partition() + ": "
+                            + cause);
         }
     }
 
+    private record Numbered(int place, Write write, CompletableFuture<Verdict> claim) {}
+
+    private static final String CONDEMNED = "an earlier task found it bad, and logged why. To have it judged again, move the connector's offsets back";
+
     private final RecordMapper mapper;
     private final Importer importer;
-    private final List<Write> writes = new ArrayList<>();
-    private final List<BadRecord> bad = new ArrayList<>();
+    private final boolean tolerant;
+    private final List<Numbered> writes = new ArrayList<>();
+    /** By their places in the batch. */
+    private final SortedMap<Integer, BadRecord> bad = new TreeMap<>();
     private int added;
 
     /** @param tolerant whether to go on past a bad record */
-    BatchWriter(List<SinkRecord> records, RecordMapper mapper, HistoryGuard guard, boolean tolerant) {
+    BatchWriter(List<Delivered> records, Predicate<Delivered> isCondemned, RecordMapper mapper, TopicClaims claims,
+            HistoryGuard guard, boolean tolerant) {
         this.mapper = mapper;
+        this.tolerant = tolerant;
         importer = new Importer(guard, Duration.ofNanos(Long.MAX_VALUE));
         if (tolerant) {
-            importer.skipping(refusal -> bad.add(blame(refusal)));
+            importer.skipping(refusal -> blame((int) refusal.number(), refusal.failure()));
         }
+        claims.forgetPassing();
         for (int i = 0; i < records.size() && (tolerant || bad.isEmpty()); i++) {
             try {
-                writes.add(mapper.map(records.get(i)));
+                Write write = mapper.map(records.get(i));
+                if (isCondemned.test(records.get(i))) {
+                    throw new DataException(CONDEMNED);
+                }
+                writes.add(new Numbered(i, write, claims.ask(mapper.claim(write))));
             } catch (DataException e) {
-                bad.add(new BadRecord(records.get(i), String.valueOf(e.getMessage())));
+                bad.put(i, new BadRecord(records.get(i), String.valueOf(e.getMessage())));
             }
         }
     }
@@ -51,35 +73,55 @@ final class BatchWriter {
         try {
             do {
                 for (; added < writes.size() && importer.hasRoom(); added++) {
-                    Write write = writes.get(added);
-                    importer.addParsed(added, write.tenant(), write.stream(), write.event());
+                    add(writes.get(added).claim.get(most.toNanos() - (System.nanoTime() - began),
+                            TimeUnit.NANOSECONDS));
                 }
                 if (!importer.flush(most.minusNanos(System.nanoTime() - began))) {
                     return false;
                 }
             } while (added < writes.size());
         } catch (Importer.RefusedException refusal) {
-            bad.clear();
-            bad.add(blame(refusal));
+            blame((int) refusal.number(), refusal.failure());
+        } catch (TimeoutException notYet) {
+            return false;
+        } catch (ExecutionException e) {
+            throw new ConnectException(e);
         }
         return true;
     }
 
-    /** Unless it is tolerant, only the first. It has then stored all before that one, and no later one of its stream. */
+    private void add(Verdict verdict) throws InterruptedException {
+        Write write = writes.get(added).write;
+        Reply.Failure refusal = verdict.refusal();
+        if (refusal == null) {
+            importer.addParsed(added, write.tenant(), write.stream(),
+                    verdict.isFirst() ? write.event() : mapper.ofLaterTopic(write));
+        } else if (refusal.code().isPassing()) {
+            // The task begins the batch again after an unknown outcome.
+            throw HawserException.of(Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, refusal.message()));
+        } else {
+            blame(added, refusal);
+            if (!tolerant) {
+                writes.subList(added + 1, writes.size()).clear();
+            }
+        }
+    }
+
+    /** In the batch's order. Unless it is tolerant, it has stored all before the first, and no later one of that one's stream. */
     List<BadRecord> bad() {
-        return bad;
+        return List.copyOf(bad.values());
     }
 
     Reply.@Nullable Failure lastSetback() {
         return importer.lastSetback();
     }
 
-    private BadRecord blame(Importer.RefusedException refusal) {
-        Write write = writes.get((int) refusal.number());
-        if (!isOfRecord(refusal.failure())) {
-            throw refusalOfAll(write.tenant(), refusal.failure());
+    private void blame(int number, Reply.Failure refusal) {
+        Write write = writes.get(number).write;
+        if (!isOfRecord(refusal)) {
+            throw refusalOfAll(write.tenant(), refusal);
         }
-        return new BadRecord(write.record(), cause(write.tenant(), refusal.failure()));
+        bad.put(writes.get(number).place, new BadRecord(write.source(), cause(write.tenant(), refusal)));
     }
 
     static ConnectException refusalOfAll(String tenant, Reply.Failure refusal) {
@@ -89,7 +131,8 @@ final class BatchWriter {
     private static String cause(String tenant, Reply.Failure refusal) {
         return refusal.code().code() + " in the tenant '" + tenant + "': " + refusal.message()
                 + (refusal.code() == ErrorCode.ID_CONFLICT
-                        ? ". If the topic was deleted and created again, add it to " + HawserSinkConnector.GENERATIONS
+                        ? ". If the topic was made again before the sink knew its id, add it to "
+                                + HawserSinkConnector.GENERATIONS
                                 + ", and reset its offsets. If only the converters or transformations have changed, the record is"
                                 + " stored already: move the offsets past it"
                         : "");

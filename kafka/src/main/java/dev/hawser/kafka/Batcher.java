@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.connect.sink.SinkRecord;
 
 /**
  * Holds every record from its delivery until it is stored, and so knows which offsets may be committed. It joins deliveries while
@@ -20,20 +19,20 @@ final class Batcher {
     static final int FULL_RECORDS = 5000;
     static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final List<SinkRecord> held = new ArrayList<>();
+    private final List<Delivered> held = new ArrayList<>();
     /** Partitions whose records were dropped, and have not come again. Connect may count those as delivered, or another task may be past them. */
     private final Set<TopicPartition> dropped = new HashSet<>();
     private long heldSince;
     private boolean due;
 
-    void add(Collection<SinkRecord> delivery, long nowNanos) {
+    void add(Collection<Delivered> delivery, long nowNanos) {
         if (held.isEmpty()) {
             heldSince = nowNanos;
             due = false;
         }
         held.addAll(delivery);
         if (!dropped.isEmpty()) {
-            delivery.forEach(record -> dropped.remove(partitionOf(record)));
+            delivery.forEach(record -> dropped.remove(record.partition()));
         }
         due |= delivery.isEmpty() || held.size() >= FULL_RECORDS || nowNanos - heldSince >= LINGER_NANOS;
     }
@@ -47,7 +46,7 @@ final class Batcher {
         return due && !held.isEmpty();
     }
 
-    List<SinkRecord> records() {
+    List<Delivered> records() {
         return List.copyOf(held);
     }
 
@@ -57,11 +56,11 @@ final class Batcher {
     }
 
     /** The offsets that pass no record which is not stored. */
-    Map<TopicPartition, OffsetAndMetadata> committable(Map<TopicPartition, OffsetAndMetadata> delivered) {
+    Map<TopicPartition, Long> committable(Map<TopicPartition, OffsetAndMetadata> delivered) {
         Map<TopicPartition, Long> lowest = new HashMap<>();
-        held.forEach(record -> lowest.merge(partitionOf(record), record.originalKafkaOffset(), Math::min));
-        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(delivered);
-        offsets.replaceAll((partition, end) -> new OffsetAndMetadata(
+        held.forEach(record -> lowest.merge(record.partition(), record.offset(), Math::min));
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        delivered.forEach((partition, end) -> offsets.put(partition,
                 Math.min(end.offset(), lowest.getOrDefault(partition, Long.MAX_VALUE))));
         offsets.keySet().removeAll(dropped);
         return offsets;
@@ -69,11 +68,12 @@ final class Batcher {
 
     /** Their next owner gets these partitions' records again. Returns whether it held any. */
     boolean drop(Collection<TopicPartition> partitions) {
-        held.stream().map(Batcher::partitionOf).filter(partitions::contains).forEach(dropped::add);
-        return held.removeIf(record -> partitions.contains(partitionOf(record)));
+        held.stream().map(Delivered::partition).filter(partitions::contains).forEach(dropped::add);
+        return held.removeIf(record -> partitions.contains(record.partition()));
     }
 
-    private static TopicPartition partitionOf(SinkRecord record) {
-        return new TopicPartition(record.originalTopic(), record.originalKafkaPartition());
+    /** These partitions' last delivery was left out, and they are read again. */
+    void rewind(Collection<TopicPartition> partitions) {
+        dropped.addAll(partitions);
     }
 }

@@ -22,6 +22,8 @@ final class Clearance {
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** The answers to the call {@code access} for a credential that writes, reads and writes, or is an admin's. */
     private static final List<Integer> WRITERS = List.of(1, 2, 3);
+    private static final Reply.Failure PUT_BACK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
+            "a shard has been put back to an older copy, which may lack stored records; run 'hawser node vouch --accept-loss --put-back'");
 
     private final HawserClient client;
     private final String tenant;
@@ -29,6 +31,7 @@ final class Clearance {
     private final String accepted;
     private HistoryGuard guard;
     private boolean granted;
+    private boolean isWithdrawn;
     private @Nullable CompletableFuture<Void> check;
     private long checkedAt;
 
@@ -57,6 +60,9 @@ final class Clearance {
                 check.get(most.toNanos(), TimeUnit.NANOSECONDS);
                 endCheck();
                 requireAccepted(Histories.name(guard));
+                if (isWithdrawn) {
+                    throw HawserException.of(PUT_BACK);
+                }
                 granted = true;
             }
             return guard;
@@ -77,10 +83,11 @@ final class Clearance {
         return refusal.code().isPassing() || refusal.code() == ErrorCode.LOST_IN_RESTORE;
     }
 
-    /** A shard is in another history. All are asked anew, so that the task can fail with the name of what they have now. */
+    /** A shard is in another history. All are asked anew, so that the task can fail with the name of what they have now. A put-back has one only once it is recovered. */
     void withdraw() {
         guard = new HistoryGuard(client, true);
         granted = false;
+        isWithdrawn = true;
         check = null;
     }
 

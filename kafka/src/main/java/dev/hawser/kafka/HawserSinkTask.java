@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -40,6 +41,8 @@ public final class HawserSinkTask extends SinkTask {
     private @Nullable HawserClient client;
     private @Nullable RecordMapper mapper;
     private @Nullable Clearance clearance;
+    private @Nullable TopicClaims claims;
+    private @Nullable Partitions partitions;
     private @Nullable BadRecords badRecords;
     /** At work on the first {@link #writing} of the records that are held. */
     private @Nullable BatchWriter writer;
@@ -55,16 +58,18 @@ public final class HawserSinkTask extends SinkTask {
     public void start(Map<String, String> settings) {
         AbstractConfig config = new AbstractConfig(HawserSinkConnector.definition(), settings, false);
         UnsafeSettings.refuse(UnsafeSettings.ofSink(settings));
-        badRecords = new BadRecords(context, settings);
+        partitions = new Partitions(new WorkerConsumer(context));
+        badRecords = new BadRecords(context, partitions, settings);
         mapper = new RecordMapper(config, settings);
         client = Settings.connect(config);
+        claims = new TopicClaims(client);
         clearance = new Clearance(client, config.getString(Settings.TENANT), mapper.recordsChooseTenant(),
                 config.getString(HawserSinkConnector.HISTORY));
     }
 
     @Override
     public void put(Collection<SinkRecord> records) {
-        batcher.add(records, System.nanoTime());
+        take(records);
         try {
             work();
             // While records are held, Connect's next poll ends at once if no more are waiting.
@@ -89,6 +94,20 @@ public final class HawserSinkTask extends SinkTask {
         }
     }
 
+    private void take(Collection<SinkRecord> records) {
+        Set<TopicPartition> remade = partitions().remade();
+        for (TopicPartition partition : remade) {
+            LOG.warn("The topic of {} was deleted and created again, so it is read from its start", partition);
+            context.offset(partition, 0);
+        }
+        batcher.add(partitions().label(records, remade), System.nanoTime());
+        batcher.rewind(remade);
+    }
+
+    private Partitions partitions() {
+        return Objects.requireNonNull(partitions);
+    }
+
     private void work() throws InterruptedException {
         HistoryGuard guard = Objects.requireNonNull(clearance).await(TURN);
         if (guard == null || !batcher.isDue()) {
@@ -96,12 +115,13 @@ public final class HawserSinkTask extends SinkTask {
         }
         BadRecords bad = Objects.requireNonNull(badRecords);
         if (writer == null) {
-            List<SinkRecord> batch = batcher.records();
+            List<Delivered> batch = batcher.records();
             writing = batch.size();
-            writer = new BatchWriter(batch, Objects.requireNonNull(mapper), guard, bad.areTolerated());
+            writer = new BatchWriter(batch.stream().filter(record -> !partitions().isSettled(record)).toList(),
+                    partitions()::isCondemned, Objects.requireNonNull(mapper), Objects.requireNonNull(claims), guard,
+                    bad.areTolerated());
         }
-        if (writer.advance(TURN)) {
-            bad.report(writer.bad());
+        if (writer.advance(TURN) && bad.report(writer.bad())) {
             batcher.release(writing);
             writer = null;
         } else {
@@ -124,19 +144,21 @@ public final class HawserSinkTask extends SinkTask {
 
     /** Connect remembers a pause across a rebalance. */
     @Override
-    public void open(Collection<TopicPartition> partitions) {
+    public void open(Collection<TopicPartition> assigned) {
+        partitions().open(assigned);
         pauseWhileBehind();
     }
 
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> delivered) {
-        return batcher.committable(delivered);
+        return partitions().noted(batcher.committable(delivered));
     }
 
     /** An append that is left under way does no harm: all before it in its stream are stored, and its ids are known again. */
     @Override
-    public void close(Collection<TopicPartition> partitions) {
-        if (batcher.drop(partitions)) {
+    public void close(Collection<TopicPartition> revoked) {
+        partitions().close(revoked);
+        if (batcher.drop(revoked)) {
             writer = null;
         }
     }

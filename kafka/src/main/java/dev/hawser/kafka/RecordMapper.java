@@ -49,7 +49,7 @@ final class RecordMapper {
     }
 
     /** A record's event, and where it goes. */
-    record Write(SinkRecord record, String tenant, String stream, Event event) {}
+    record Write(Delivered source, String tenant, String stream, Event event) {}
 
     private final Template<SinkRecord> tenant;
     private final Template<SinkRecord> stream;
@@ -129,7 +129,8 @@ final class RecordMapper {
     }
 
     /** Throws {@link DataException} for a record that no cluster would take. */
-    Write map(SinkRecord record) {
+    Write map(Delivered source) {
+        SinkRecord record = source.record();
         if (keysAreParsed && record.keySchema() == null && record.key() != null && !(record.key() instanceof String)) {
             throw new DataException(
                     "its key is no string, so JsonConverter may have changed it; set key.converter to ByteArrayConverter");
@@ -149,8 +150,8 @@ final class RecordMapper {
         if (data == null) {
             data = (json ? "null" : "").getBytes(StandardCharsets.UTF_8);
         }
-        Write write = new Write(record, tenant.fill(record), stream.fill(record),
-                new Event(id(record), type.fill(record), data, json, metadata(record), occurredAt(record)));
+        Write write = new Write(source, tenant.fill(record), stream.fill(record),
+                new Event(id(record, ""), type.fill(record), data, json, metadata(record), occurredAt(record)));
         refuseFor(Limits.nameProblem("tenant name", write.tenant));
         Reply.Failure refusal = Limits.check(
                 new Request.Append("", write.tenant, write.stream, Request.Append.ANY_VERSION, List.of(write.event)));
@@ -185,18 +186,29 @@ final class RecordMapper {
         }
     }
 
-    /**
-     * Stored events have these ids, so the form can never change. The generation tells a record from the one at the same
-     * offset of an earlier topic with the same name, and so, as a rule, does the timestamp.
-     */
-    private String id(SinkRecord record) {
-        int generation = generations.getOrDefault(record.originalTopic(), 1);
-        String topic = record.originalTopic() + (generation == 1 ? "" : "#" + generation);
-        if (topic.length() > LONGEST_TOPIC) {
-            topic = "#" + UUID.nameUUIDFromBytes(topic.getBytes(StandardCharsets.UTF_8));
-        }
-        return topic + ":" + record.originalKafkaPartition() + ":" + record.originalKafkaOffset()
+    TopicClaims.Claim claim(Write write) {
+        return new TopicClaims.Claim(write.tenant, topic(write.source.record(), ""), write.source.topicId());
+    }
+
+    /** The write's event, if another topic has claimed the name of its own. */
+    Event ofLaterTopic(Write write) {
+        Event plain = write.event;
+        return new Event(id(write.source.record(), "#" + write.source.topicId()), plain.type(), plain.data(),
+                plain.json(), plain.metadata(), plain.occurredAt());
+    }
+
+    /** Stored events have these ids, so the form can never change. */
+    private String id(SinkRecord record, String topicSuffix) {
+        return topic(record, topicSuffix) + ":" + record.originalKafkaPartition() + ":" + record.originalKafkaOffset()
                 + (record.timestamp() == null ? "" : ":" + record.timestamp());
+    }
+
+    private String topic(SinkRecord record, String suffix) {
+        int generation = generations.getOrDefault(record.originalTopic(), 1);
+        String topic = record.originalTopic() + (generation == 1 ? "" : "#" + generation) + suffix;
+        return topic.length() > LONGEST_TOPIC
+                ? "#" + UUID.nameUUIDFromBytes(topic.getBytes(StandardCharsets.UTF_8))
+                : topic;
     }
 
     private static byte[] metadata(SinkRecord record) {

@@ -27,11 +27,11 @@ class BatcherTest {
     void noOffsetPassesARecordUntilItIsStored() {
         batcher.add(records(0, 5, 8), 0);
         batcher.add(records(0, 8, 9), Batcher.LINGER_NANOS);
-        assertEquals(offsets(5, 3), batcher.committable(offsets(9, 3)));
+        assertEquals(offsets(5, 3), batcher.committable(delivered(9, 3)));
         batcher.release(3);
-        assertEquals(offsets(8, 3), batcher.committable(offsets(9, 3)));
+        assertEquals(offsets(8, 3), batcher.committable(delivered(9, 3)));
         batcher.release(1);
-        assertEquals(offsets(9, 3), batcher.committable(offsets(9, 3)));
+        assertEquals(offsets(9, 3), batcher.committable(delivered(9, 3)));
     }
 
     @Test
@@ -46,30 +46,34 @@ class BatcherTest {
     void nothingIsCommittedOfADroppedPartitionUntilItComesAgain() {
         batcher.add(records(0, 5, 8), 0);
         batcher.drop(List.of(new TopicPartition("bills", 0)));
-        assertEquals(Map.of(new TopicPartition("bills", 1), new OffsetAndMetadata(3)),
-                batcher.committable(offsets(8, 3)));
+        assertEquals(Map.of(new TopicPartition("bills", 1), 3L),
+                batcher.committable(delivered(8, 3)));
         batcher.add(records(0, 5, 8), 0);
         batcher.release(3);
-        assertEquals(offsets(8, 3), batcher.committable(offsets(8, 3)));
+        assertEquals(offsets(8, 3), batcher.committable(delivered(8, 3)));
     }
 
     /** Returns what is then stored. */
-    private List<SinkRecord> deliver(List<SinkRecord> delivery, long nowNanos) {
+    private List<Delivered> deliver(List<Delivered> delivery, long nowNanos) {
         batcher.add(delivery, nowNanos);
-        List<SinkRecord> batch = batcher.isDue() ? batcher.records() : List.of();
+        List<Delivered> batch = batcher.isDue() ? batcher.records() : List.of();
         batcher.release(batch.size());
         return batch;
     }
 
     /** As they are after a transformation has renamed their topic. */
-    private static List<SinkRecord> records(int partition, int from, int to) {
+    private static List<Delivered> records(int partition, int from, int to) {
         return IntStream.range(from, to)
                 .mapToObj(offset -> new SinkRecord("bills", partition, null, "k", null, "1", offset)
                         .newRecord("renamed", 9, null, "k", null, "1", null))
-                .toList();
+                .map(record -> new Delivered(record, "id")).toList();
     }
 
-    private static Map<TopicPartition, OffsetAndMetadata> offsets(long first, long second) {
+    private static Map<TopicPartition, Long> offsets(long first, long second) {
+        return Map.of(new TopicPartition("bills", 0), first, new TopicPartition("bills", 1), second);
+    }
+
+    private static Map<TopicPartition, OffsetAndMetadata> delivered(long first, long second) {
         return Map.of(new TopicPartition("bills", 0), new OffsetAndMetadata(first), new TopicPartition("bills", 1),
                 new OffsetAndMetadata(second));
     }

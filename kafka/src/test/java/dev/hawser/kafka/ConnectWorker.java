@@ -50,8 +50,6 @@ final class ConnectWorker implements AutoCloseable {
                 value.converter=org.apache.kafka.connect.json.JsonConverter
                 offset.flush.interval.ms=500
                 scheduled.rebalance.max.delay.ms=0
-                consumer.session.timeout.ms=10000
-                consumer.heartbeat.interval.ms=500
                 """.formatted(broker.address, url, plugins, exactlyOnce ? "enabled" : "disabled"));
         process = new KafkaProcess(dir.resolve("worker.log"), jvmOptions,
                 "org.apache.kafka.connect.cli.ConnectDistributed", settings.toString());

@@ -99,7 +99,8 @@ final class Hawser implements AutoCloseable {
     Map<String, String> sink(String name, String... changes) {
         return settings(name, Map.of("connector.class", HawserSinkConnector.class.getName(), "topics", name,
                 "key.converter", BYTES, "header.converter", BYTES, "consumer.override.isolation.level",
-                "read_committed"), changes);
+                "read_committed", "consumer.override.session.timeout.ms", "10000",
+                "consumer.override.heartbeat.interval.ms", "500"), changes);
     }
 
     /** From the tenant to the topic NAME-out. */

@@ -1,5 +1,7 @@
 package dev.hawser.kafka;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.function.Executable;
 
 /** One of Kafka's programs, unchanged, with nothing of Hawser on its class path. */
 final class KafkaProcess implements AutoCloseable {
@@ -40,6 +43,19 @@ final class KafkaProcess implements AutoCloseable {
 
     void kill() {
         process.destroyForcibly().onExit().join();
+    }
+
+    void whileStopped(Executable work) throws Throwable {
+        signal("STOP");
+        try {
+            work.execute();
+        } finally {
+            signal("CONT");
+        }
+    }
+
+    private void signal(String name) throws IOException, InterruptedException {
+        assertEquals(0, new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor());
     }
 
     int waitFor() throws InterruptedException {

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
-import dev.hawser.testkit.KnownBug;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +28,8 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkIT extends Rig {
     private final long time = System.currentTimeMillis();
@@ -37,7 +38,8 @@ class SinkIT extends Rig {
 
     @BeforeEach
     void create(TestInfo test) throws Exception {
-        name = test.getTestMethod().orElseThrow().getName();
+        name = test.getTestMethod().orElseThrow().getName()
+                + (test.getDisplayName().startsWith("[") ? test.getDisplayName().substring(1, 2) : "");
         hawser.createTenant(name, 1);
         broker.createTopic(name, 1);
     }
@@ -126,12 +128,21 @@ class SinkIT extends Rig {
         broker.admin.deleteTopics(List.of(name)).all().get();
         broker.createTopic(name, 1);
         sendRequests("second", "same");
-        worker.resume(name);
+        runSink(2);
+        assertEquals(4, hawser.data(name).size());
+    }
+
+    /** The event is as an earlier release stored it, with no claim. */
+    @Test
+    void aTopicThatWasMadeAgainBeforeAnyClaimNeedsAGeneration() throws Exception {
+        hawser.client.append(name, "a", List.of(Event.json(name + ":0:0:" + time, name, "100")));
+        sendRequests("second");
+        worker.put(name, hawser.sink(name));
         worker.awaitFailure(name, "hawser.topic.generations");
         assertEquals(0, broker.committedBy(name));
 
-        runSink(2, "hawser.topic.generations=" + name + ":2");
-        assertEquals(4, hawser.data(name).size());
+        runSink(1, "hawser.topic.generations=" + name + ":2");
+        assertEquals(2, hawser.data(name).size());
     }
 
     @Test
@@ -143,8 +154,44 @@ class SinkIT extends Rig {
         broker.createTopic(name, 1);
         sendRequests("same");
         runSink(1);
-        List<String> stored = hawser.data(name);
-        KnownBug.shows("expected: <[100, 100]> but was: <[100]>", () -> assertEquals(List.of("100", "100"), stored));
+        assertEquals(List.of("100", "100"), hawser.data(name));
+
+        resetOffsets();
+        runSink(1);
+        assertEquals(List.of("100", "100"), hawser.data(name), "the second topic's redelivery");
+    }
+
+    /** The new topic is already longer than the old offset when the task goes on. */
+    @ParameterizedTest
+    @ValueSource(strings = {"classic", "consumer"})
+    void aTopicThatIsMadeAgainUnderARunningTaskIsReadFromItsStart(String protocol) throws Throwable {
+        sendRequests("same");
+        runSink(1, "consumer.override.group.protocol=" + protocol, "consumer.override.session.timeout.ms",
+                "consumer.override.heartbeat.interval.ms");
+        worker.process.whileStopped(() -> {
+            broker.admin.deleteTopics(List.of(name)).all().get();
+            broker.createTopic(name, 1);
+            sendRequests("same", "last");
+        });
+        eventually(() -> assertTrue(hawser.events(name).getLast().event().metadataText().contains("last")));
+        assertEquals(3, hawser.data(name).size());
+    }
+
+    /** The first task ends between the two letters, as if it had crashed. */
+    @Test
+    void aDeadLetterIsNotStoredWhenItComesAgain() throws Exception {
+        hawser.admin("tenant", "freeze", name);
+        broker.send(name, "a", "1");
+        broker.send(name, "a", "{".repeat(100_000));
+        worker.put(name,
+                hawser.sink(name, withDeadLetters("hawser.tenant={topic}", "producer.override.buffer.memory=50000")));
+        assertFailsBefore(1, "cannot go to the dead letter topic");
+        assertEquals("1", broker.read(name + "-dead", 1).getFirst().value());
+
+        hawser.admin("tenant", "unfreeze", name);
+        broker.send(name, "a", "2");
+        runSink(3, withDeadLetters("hawser.tenant={topic}"));
+        assertEquals(List.of("2"), hawser.data(name));
     }
 
     private void sendRequests(String... requests) throws Exception {
