@@ -207,8 +207,7 @@ public final class Follower implements AutoCloseable {
     private void ask(int slot, int limit, int waitMillis, int mostBytes) {
         boolean isFetch = limit > 0 && mostBytes == 0;
         long askedAt = System.nanoTime();
-        CompletableFuture<Void> answer = shards
-                .fetch(fetched.place(slot), limit, progress.get(slot).ask(waitMillis), mostBytes)
+        CompletableFuture<Void> answer = fetch(slot, limit, progress.get(slot).ask(waitMillis), mostBytes)
                 .thenAccept(reply -> {
                     if (isFetch || (limit > 0 && reply instanceof Fetched.Refused)) {
                         fetchEnded(askedAt, reply);
@@ -222,6 +221,13 @@ public final class Follower implements AutoCloseable {
             expect(slot, answer);
         }
         CompletableFuture<Void> unused = answer.thenRunAsync(() -> receive(slot, isFetch), scheduler);
+    }
+
+    /** The future never fails, since nothing would ask that shard again. */
+    private CompletableFuture<Fetched> fetch(int slot, int limit, int waitMillis, int mostBytes) {
+        return CompletableFuture.completedFuture(fetched.place(slot))
+                .thenCompose(place -> shards.fetch(place, limit, waitMillis, mostBytes))
+                .exceptionally(error -> new Fetched.Refused(Reply.Failure.of(ErrorCode.UNAVAILABLE, error.toString())));
     }
 
     /** A page that ends the backlog may have waited for its events, so its time says nothing of the link. */

@@ -38,6 +38,37 @@ class FeedOutageTest {
     private static final Duration WAIT = Duration.ofMillis(20);
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aFetchThatThrowsIsTriedAgain(boolean inSending) {
+        FakeShards shards = new FakeShards(1);
+        shards.append("acme", "a", 3);
+        AtomicBoolean thrown = new AtomicBoolean();
+        Feeds.Sender faulty = new Feeds.Sender() {
+            @Override
+            public CompletableFuture<Reply> send(Request request) {
+                throwOnce(inSending && request instanceof Request.Feed feed && feed.limit() > 0);
+                return shards.send(request);
+            }
+
+            @Override
+            public Reply.Failure hold(List<StoredEvent> events) {
+                throwOnce(!inSending);
+                return null;
+            }
+
+            private void throwOnce(boolean now) {
+                if (now && !thrown.getAndSet(true)) {
+                    throw new IllegalStateException("once");
+                }
+            }
+        };
+        try (Follower follower = new Feeds(faulty, "key", "c", ForkJoinPool.commonPool()).follow(ACME, null)) {
+            assertEquals(3, follower.next(Duration.ofSeconds(20)).events().size());
+            assertTrue(thrown.get());
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 40})
     void aFollowerIsCurrentOnceItHasReturnedAllThatWasCommitted(int width) throws InterruptedException {
         FakeShards shards = new FakeShards(width);
