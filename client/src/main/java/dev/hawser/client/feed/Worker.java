@@ -37,8 +37,6 @@ public final class Worker implements AutoCloseable {
     private static final int ROUNDS_IN_PATIENCE = 4;
     /** How long past its wait a call goes on for a shard that may be only slow. */
     private static final int OVERTIME_MILLIS = 10_000;
-    /** Twice what clocks may differ by. A ticket from further in the future has its watches begun again. */
-    private static final int MOST_SKEW_MILLIS = 600_000;
 
     private enum Purpose {
         ROUTINE, SAVE, LEAVE
@@ -57,10 +55,7 @@ public final class Worker implements AutoCloseable {
     private final Pace pace;
     private final Stock stock;
     private final Yield recent = new Yield();
-    /** The time of day, since a ticket goes from one machine to another. */
-    private final LongSupplier clock;
-    /** How far its ticket was ahead of this machine's clock. A worker's time does not go back. */
-    private long skewMillis;
+    private final WorkerClock clock;
 
     /** Never used again once it has left the roster. That is the fence. */
     private long id = GroupWrites.newWorkerId();
@@ -97,7 +92,7 @@ public final class Worker implements AutoCloseable {
         this.group = group;
         this.feeds = feeds;
         this.scheduler = scheduler;
-        clock = () -> timeOfDay.getAsLong() + skewMillis;
+        clock = new WorkerClock(timeOfDay);
         positions = feeds.positions(group.tenant());
         lookout = new Lookout(shards, scheduler, clock, roundMillis());
         outages = new Outages(shards);
@@ -253,8 +248,7 @@ public final class Worker implements AutoCloseable {
         } catch (MalformedException | IllegalArgumentException e) {
             throw refusal(ErrorCode.BAD_TOKEN, "this is not a worker's ticket; pass the last one, or none to join");
         }
-        long ahead = ticket.latestTime() - clock.getAsLong();
-        skewMillis = ahead > 0 && ahead <= MOST_SKEW_MILLIS ? ahead : 0;
+        clock.resume(ticket);
         ticket.doubts().forEach(doubts::add);
         joined = ticket.member() != Roster.NOBODY;
         id = joined ? ticket.member() : id;
@@ -288,7 +282,7 @@ public final class Worker implements AutoCloseable {
     private @Nullable FeedBatch attempt() {
         boolean met = false;
         try {
-            if (hasPassed(MEET_MILLIS, metAt)) {
+            if (clock.hasPassed(MEET_MILLIS, metAt)) {
                 meet(Purpose.ROUTINE);
             }
             met = true;
@@ -504,7 +498,7 @@ public final class Worker implements AutoCloseable {
             return null;
         }
         next = next.with(new Roster.Member(id, version, pace.patienceMillis())).shed(id);
-        boolean isDue = hasMoved() && (purpose == Purpose.SAVE || hasPassed(SAVE_MILLIS, savedAt));
+        boolean isDue = hasMoved() && (purpose == Purpose.SAVE || clock.hasPassed(SAVE_MILLIS, savedAt));
         boolean isCurrent = roster.hasWrittenSinceEviction(id) && roster.hasPatience(id, pace.patienceMillis())
                 && next.owners().equals(roster.owners());
         return isDue || inDoubt || saves.isOvertaken(id, roster) || !isCurrent ? next : null;
@@ -513,10 +507,6 @@ public final class Worker implements AutoCloseable {
     /** Asking every shard of a wide feed is dear, so it is done at most this often while nothing happens. */
     private long roundMillis() {
         return Math.min(shards.width(), group.patience().toMillis() / ROUNDS_IN_PATIENCE);
-    }
-
-    private boolean hasPassed(long millis, long since) {
-        return Math.abs(clock.getAsLong() - since) >= millis;
     }
 
     private boolean owns(int slot) {
