@@ -11,6 +11,7 @@ import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.ColdStart;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.Vote;
@@ -36,7 +37,9 @@ final class AppendRules {
             return null; // The members before it are gone. The authority has named its hash, and so all before it too.
         }
         boolean opensTerm = batch.first().term() > before.term();
-        if (controlEntry != null && !keepsArchive(activeConfiguration, before, controlEntry.archived())) {
+        if (controlEntry != null && !(keepsArchive(activeConfiguration, before, controlEntry.archived())
+                && keepsColdStarts(activeConfiguration, controlEntry,
+                        opensTerm && batch.shard() != Shards.DIRECTORY))) {
             return Rejection.BROKEN_CHAIN;
         }
         if (opensTerm) {
@@ -86,6 +89,13 @@ final class AppendRules {
         }
         return (newest != null && newest.isSame(next))
                 || (next.through() <= before.index() && mayFollow(newest, next, active.configuration()));
+    }
+
+    /** A leader that has yet to hear of level 5 adds none. */
+    private static boolean keepsColdStarts(ActiveConfiguration active, ControlEntry next, boolean mayAdd) {
+        return next.coldStarts().equals(active.coldStarts()) || (mayAdd
+                && next.coldStarts()
+                        .equals(ColdStart.after(active.coldStarts(), active.configuration(), next.proof())));
     }
 
     static boolean mayFollow(@Nullable ArchiveCertificate newest, ArchiveCertificate next,

@@ -9,6 +9,7 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ColdStart;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.ElectionCertificate;
 import dev.hawser.protocol.quorum.RecoveryStatus;
@@ -41,6 +42,7 @@ final class Leader implements Role {
     /** What the last control entry holds, sealed or not, and the certificate that waits for the next. */
     private @Nullable ArchiveCertificate archived;
     private @Nullable ArchiveCertificate certified;
+    private List<ColdStart> coldStarts;
     private long lastControlIndex;
     /** A control entry is wanted at or after this index. */
     private long markFrom;
@@ -59,6 +61,7 @@ final class Leader implements Role {
         row = replica.row;
         row.head = log.last();
         archived = log.activeConfiguration().archived();
+        coldStarts = log.activeConfiguration().coldStarts();
         stepDown = new StepDown(replica, this);
         handOver = new HandOver(replica, this);
         schedule = new ConfChangeSchedule(replica, this);
@@ -91,10 +94,14 @@ final class Leader implements Role {
                     ? AppendRules.opening(AppendRules.electors(log.configuration(), proof.ballot(), host.membership()),
                             proof)
                     : schedule.next();
+            if (opening && host.membership().namesColdStarts(replica.shard)) {
+                coldStarts = ColdStart.after(coldStarts, log.configuration(), proof);
+            }
             boolean changes = opening || !configuration.equals(log.configuration());
             if (takeCertificate() || changes || (lastControlIndex < markFrom && takesProposals())) {
                 lastControlIndex = proposeAlone(
-                        new ControlEntry(configuration, host.membership().version(), proof, archived)).index();
+                        new ControlEntry(configuration, host.membership().version(), proof, archived, coldStarts))
+                        .index();
             }
         }
     }

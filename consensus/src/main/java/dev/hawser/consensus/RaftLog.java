@@ -14,6 +14,7 @@ import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.SignedHead;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
+import dev.hawser.protocol.quorum.ColdStart;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
@@ -42,6 +43,10 @@ public final class RaftLog {
         @Nullable
         ArchiveCertificate archived() {
             return control == null ? null : control.archived();
+        }
+
+        List<ColdStart> coldStarts() {
+            return control == null ? List.of() : control.coldStarts();
         }
 
         RecoveryRecord history() {
@@ -173,6 +178,10 @@ public final class RaftLog {
     /** The history that the last committed entry was made in. */
     public RecoveryRecord committedHistory() {
         return committedActive.control == null ? RecoveryRecord.NONE : committedActive.control.history();
+    }
+
+    public List<ColdStart> committedColdStarts() {
+        return committedActive.coldStarts();
     }
 
     /** Where the newest committed control entry is. */

@@ -250,6 +250,11 @@ public final class Directory implements Membership {
         return build;
     }
 
+    @Override
+    public boolean namesColdStarts(int shard) {
+        return shard != Shards.DIRECTORY && level() >= Build.FIFTH_LEVEL;
+    }
+
     public int level() {
         return stateMachine.level();
     }

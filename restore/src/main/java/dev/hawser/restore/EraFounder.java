@@ -28,7 +28,6 @@ import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.UnsequencedAppend;
-import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.Ballot;
 import dev.hawser.protocol.quorum.Checkpoint;
 import dev.hawser.protocol.quorum.CheckpointBody;
@@ -152,7 +151,7 @@ public final class EraFounder {
             LogPosition end = shard == Shards.DIRECTORY ? directoryEnd : cuts.get(shard).end();
             Cut.Certified base = shard == Shards.DIRECTORY ? null : cuts.get(shard).certified();
             openings.add(opening(shard, end, historyAfter(shard == Shards.DIRECTORY ? null : cuts.get(shard)),
-                    base == null ? null : base.certificate(), voters, signers));
+                    base, voters, signers));
             named.add(new Era.Cut(end.index(), Id128.of(openings.getLast().end().hash()), voters));
         });
         Era era = new Era(term, KeyRank.of(authority, keyEpoch), nodes, named);
@@ -213,7 +212,7 @@ public final class EraFounder {
     }
 
     private SealedBatch opening(int shard, LogPosition end, RecoveryRecord history,
-            @Nullable ArchiveCertificate certificate,
+            Cut.@Nullable Certified base,
             List<Integer> voters,
             IntFunction<Signer> signers) {
         int generation = old.placement(shard).ordered() + 1;
@@ -228,7 +227,9 @@ public final class EraFounder {
                 .toList());
         long orderedAt = archived.directory().version() + 2;
         return sealed(new Entry(cluster, shard, term, end.index() + 1, end.hash(),
-                new ControlEntry(members, orderedAt, new ElectionCertificate(ballot, votes), certificate)),
+                new ControlEntry(members, orderedAt, new ElectionCertificate(ballot, votes),
+                        base == null ? null : base.certificate(),
+                        base == null ? List.of() : ((ControlEntry) base.base().control().body()).coldStarts())),
                 signers.apply(voters.getFirst()));
     }
 

@@ -72,6 +72,9 @@ public interface Membership {
 
     int shardCount();
 
+    /** Whether the shard's control entries are to list its cold starts. */
+    boolean namesColdStarts(int shard);
+
     /** Some of the entries for whose every stream {@link #belongs} holds: those that are quick to tell. */
     BitSet knownToBelong(Block block);
 
