@@ -36,3 +36,8 @@
 
 A node does not hold cold heads, or the ids of trimmed events. Only filters stand for them, and those are sometimes wrong. So calls on cold streams, one in a thousand new streams, and
 some ids that do not rise wait for the store. To guess instead would reuse a version or store an event twice. `ColdStreamsTest.inAnOutageAFewNewStreamsCannotBeBegun` is the expected failure.
+
+## What the tenants' salt broke
+
+A model tester, whose part was the clients, found that a current reader's saves failed in an outage again. `History.keepsAllAfter` compared a salted fingerprint with the plain one. It now takes either.
+`SavesInAnOutageTest` had made its cursor by hand, and now takes it from a feed.

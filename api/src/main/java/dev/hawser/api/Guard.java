@@ -6,7 +6,7 @@ import dev.hawser.wire.WireWriter;
 /**
  * What an append or a batch requires of its shard. A cluster takes one from level 5.
  *
- * @param history as {@link Reply.History} named it. In any other history, nothing is written, and the answer is
+ * @param history as {@link Reply.History#last} named it. In any other history, nothing is written, and the answer is
  *     {@link ErrorCode#LOST_IN_RESTORE}.
  * @param directory the same for the directory, whose recovery may give up a tenant and all its events
  * @param comparesMetadata whether an event that has a stored one's id, and other metadata, is a conflict

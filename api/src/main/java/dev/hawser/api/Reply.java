@@ -282,11 +282,42 @@ public sealed interface Reply {
      * Which restores and recoveries a shard has been through, as {@link Anchor#history}, and which recoveries the directory has.
      *
      * @param guards whether the node knows that the cluster takes a {@link Guard}
+     * @param parts of the committed log, oldest first. All its members were down between each and the next, and may have been put back.
      */
-    record History(int name, int directory, boolean guards) implements Reply {
+    record History(int name, int directory, boolean guards, List<Part> parts) implements Reply {
+        private static final int MOST_PARTS = 64;
+
+        /** @param guard for {@link Guard#history}, while this is the last part */
+        public record Part(int guard, long through) {
+            public void write(WireWriter out) {
+                out.number(Integer.toUnsignedLong(guard)).number(through);
+            }
+
+            public static Part read(WireReader in) {
+                return new Part(Anchor.readBits(in), in.number());
+            }
+        }
+
+        /** Of a log that has one part, and no entry. */
+        public History(int name, int directory, boolean guards) {
+            this(name, directory, guards, List.of(new Part(name, 0)));
+        }
+
+        public Part last() {
+            return parts.get(parts.size() - 1);
+        }
+
+        private static History read(WireReader in) {
+            History history = new History(Anchor.readBits(in), Anchor.readBits(in), in.bool(),
+                    in.list(MOST_PARTS, Part::read));
+            WireReader.require(!history.parts.isEmpty(), "a log has a part");
+            return history;
+        }
+
         @Override
         public void write(WireWriter out) {
-            out.u8(24).number(Integer.toUnsignedLong(name)).number(Integer.toUnsignedLong(directory)).bool(guards);
+            out.u8(24).number(Integer.toUnsignedLong(name)).number(Integer.toUnsignedLong(directory)).bool(guards)
+                    .list(parts, Part::write);
         }
     }
 
@@ -526,7 +557,7 @@ public sealed interface Reply {
             case 18 -> new Batch(in.list(Limits.BATCH_APPENDS, from -> Batch.readResult(from, unknown)));
             case 21 -> new Erased(in.string(), in.bool(), in.bool());
             case 22 -> new Usage(in.number(), in.number(), in.number(), in.number());
-            case 24 -> new History(Anchor.readBits(in), Anchor.readBits(in), in.bool());
+            case 24 -> History.read(in);
             default -> unknown.apply(Failure.of(ErrorCode.OUTCOME_UNKNOWN,
                     "the node sent a kind of reply that is newer than this client"));
         };

@@ -6,6 +6,7 @@ import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.Shelf;
 import dev.hawser.archive.pages.Source;
 import dev.hawser.archive.shard.ArchivedLog;
+import dev.hawser.archive.shard.ArchivedTenants;
 import dev.hawser.archive.shard.StreamHead;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.archive.Base;
@@ -23,6 +24,7 @@ import dev.hawser.protocol.log.Run;
 import dev.hawser.protocol.log.SealedBatch;
 import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.Stretch;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.storage.EntryMeter;
@@ -252,6 +254,19 @@ public final class History implements StoreReads {
         return archived <= stored.trimmed().index() ? archived : Math.max(local, stored.trimmed().index() + 1);
     }
 
+    /** An index, not below {@code from}, before which each entry from there on is of a known tenant, or of none. */
+    public long skipToOthers(int shard, Predicate<Id128> isKnown, long from) {
+        StoredBase stored = trims.base(shard);
+        if (stored == null || from > stored.trimmed().index() || from <= stored.base().logOrderThrough()) {
+            return from;
+        }
+        return new ArchivedTenants(shared.loop.cluster(), stored.base(), heads(stored)).ids().stream()
+                .filter(isKnown.negate())
+                .mapToLong(
+                        id -> log(stored).skipTo(heads(stored), new Sought(id, Long.MIN_VALUE, Long.MAX_VALUE), from))
+                .reduce(stored.trimmed().index() + 1, Math::min);
+    }
+
     /** A tenant's part of the log, at least through a committed index. */
     public Usage usage(int shard, Id128 tenant, long through) {
         StoredBase stored = trims.base(shard);
@@ -268,11 +283,11 @@ public final class History implements StoreReads {
     }
 
     /** Whether this replica has had that very entry, and has trimmed none after it. It never needs the archive. */
-    public boolean keepsAllAfter(int shard, Anchor entry) {
+    public boolean keepsAllAfter(int shard, Anchor entry, TenantSalt salt) {
         StoredBase stored = trims.base(shard);
         Store.Slot slot = entry.index() < 1 ? null : store.slot(shard, entry.index());
         LogPosition position = slot != null ? slot.position() : stored != null ? stored.trimmed() : null;
-        return position != null && entry.fingerprint() != Anchor.UNKNOWN && entry.matches(position.anchor());
+        return position != null && entry.fingerprint() != Anchor.UNKNOWN && salt.matches(entry, position.anchor());
     }
 
     /** The index of the committed entry that holds an event, or 0. {@code id} is in UTF-8. */

@@ -13,12 +13,14 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.engine.requests.LostTokens;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.EventBatch;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.Token;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.storage.DamagedException;
 import dev.hawser.storage.Store;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -78,6 +80,15 @@ public final class LostTenants implements LostTokens {
         }
         int mixed = Long.hashCode(sync.history().id().high());
         return mixed == Anchor.UNKNOWN ? Anchor.ORIGINAL : mixed;
+    }
+
+    @Override
+    public List<TenantSalt> directorySalts() {
+        return !sync.hasAllDeltas()
+                ? List.of()
+                : Stream.concat(Stream.of(TenantSalt.NONE),
+                        sync.history().forks().stream().map(fork -> new TenantSalt(Long.hashCode(fork.id().high()))))
+                        .toList();
     }
 
     public void tick() {

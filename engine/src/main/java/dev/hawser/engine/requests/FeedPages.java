@@ -54,6 +54,8 @@ final class FeedPages {
     private int beforeGap;
     private long bytesRead;
     private long memory;
+    private boolean hidesStrangers;
+    private long lastStranger;
 
     /** @param tenant null for a feed of all tenants */
     FeedPages(LoopView loop, Store store, History history, HostedShard shard, Request.Feed feed,
@@ -68,6 +70,16 @@ final class FeedPages {
         salt = TenantSalt.of(tenant);
         rulings = store.rulings(shard.id);
         removed = rulings.lastRemoval() == 0 ? null : new Removed(history, shard.id, rulings);
+    }
+
+    /** Leaves out the entries of tenants that the directory lacks. Unless a recovery lost those, its copy is only behind. */
+    void hideStrangers() {
+        hidesStrangers = true;
+    }
+
+    /** The index of the last entry that was left out for that, or 0. */
+    long lastStranger() {
+        return lastStranger;
     }
 
     /** Null unless the feed's stream is erased, or its tenant deleted. */
@@ -155,6 +167,9 @@ final class FeedPages {
         int before = events.size();
         if (entry.hasStubs() && entry.sections() == 0) {
             addGap(deletion(entry));
+        } else if (hidesStrangers && entry.sections() > 0 && loop.directory.tenant(entry.tenant()) == null) {
+            lastStranger = entry.position().index();
+            return false;
         }
         int rank = 0;
         for (int section = 0; section < entry.sections(); section++) {

@@ -16,8 +16,10 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.Token;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +40,12 @@ final class FeedReads {
     private final Loop loop;
     private final Reads reads;
     private final LostTokens lostTokens;
+    private final DirectoryReads directoryReads;
     private final Map<HostedShard, FeedWaits> waits = new HashMap<>();
+    private final Map<HostedShard, GivenUpEntries> givenUp = new WeakHashMap<>();
 
-    FeedReads(ShardSet set, Reads reads, LostTokens lostTokens) {
+    FeedReads(ShardSet set, Reads reads, LostTokens lostTokens, DirectoryReads directoryReads) {
+        this.directoryReads = directoryReads;
         this.lostTokens = lostTokens;
         this.set = set;
         this.reads = reads;
@@ -98,29 +103,42 @@ final class FeedReads {
 
     /** Passes over neighbours' entries here, so that a quiet tenant's reader is not woken by a busy one. */
     private void scan(FeedRead read, long after, boolean proven) {
-        Tenant tenant = read.feed.tenant() == null ? null : loop.directory.tenant(read.feed.tenant());
-        boolean isSalted = tenant != null && lostTokens.mayHaveNamesake(tenant)
-                && loop.directory.level() >= Build.FIFTH_LEVEL;
-        Lineage lineage = new Lineage(loop.directory.eras(), read.shard.id,
-                read.shard.replica.log().committedHistory().forks(),
-                isSalted ? TenantSalt.of(read.tenant) : TenantSalt.NONE);
+        List<TenantSalt> salts = salts(read);
+        if (salts.isEmpty()) {
+            read.pending.answer(GivenUpEntries.IN_DOUBT);
+            return;
+        }
+        GivenUpEntries strangers = salts.size() == 1 ? null : givenUp(read.shard, salts);
+        long judged = strangers == null ? Long.MAX_VALUE : strangers.judged;
+        Lineage committed = Lineage.committed(loop, read.shard, salts.getLast());
+        Anchor seen = read.feed.seen();
+        boolean isOlder = strangers != null && seen.history() != Anchor.UNKNOWN && !committed.knows(seen.history());
+        Lineage lineage = isOlder ? committed.asNamed(seen.history(), salts) : committed;
         // A node of an earlier release would refuse a cursor that names one.
-        int name = loop.directory.level() >= Build.FOURTH_LEVEL ? lineage.name() : Anchor.UNKNOWN;
+        int name = loop.directory.level() >= Build.FOURTH_LEVEL ? committed.name() : Anchor.UNKNOWN;
         reads.inTurn(read.shard, read.pending, history -> {
             FeedPages pages = pages(read, history);
             Reply.Failure removal = pages.removal();
             if (removal != null) {
                 return removal;
             }
-            Anchor seen = read.feed.seen();
             boolean held = pages.holds(seen);
             boolean hasToken = read.token == null || pages.holds(read.token);
-            if (!(held && hasToken) && !proven) {
+            if ((!held || !hasToken || isOlder) && !proven) {
                 // It may be this replica whose history was given up.
                 loop.post(() -> prove(read, () -> scan(read, after, true)));
                 return null;
             }
             Reply.Failure lost = held && seen.fingerprint() != Anchor.UNKNOWN ? null : lineage.lossOf(seen);
+            if (strangers != null && isOlder) {
+                long shared = Math.min(read.shard.committed(), lost == null ? seen.index() : lost.version());
+                if (shared > judged) {
+                    loop.post(() -> judge(read, strangers, after, true));
+                    return null;
+                }
+                Reply.Failure passed = strangers.refusal(history, lineage, shared, held || lost != null);
+                lost = passed != null ? passed : lost;
+            }
             if (lost != null || !held) {
                 return Objects.requireNonNullElse(lost, OTHER_HISTORY);
             } else if (!hasToken) {
@@ -128,9 +146,15 @@ final class FeedReads {
                         .answer(read.shard.isDropped() ? read.shard.refusal() : Reads.denial(read.shard)));
                 return null;
             }
+            if (strangers != null) {
+                pages.hideStrangers();
+            }
             Reply.FeedPage page = pages.page(after, name, read.pending::mayKeep);
             if (page == null) {
                 return read.pending.outOfMemory();
+            } else if (strangers != null && pages.lastStranger() > judged) {
+                loop.post(() -> judge(read, strangers, after, proven));
+                return null;
             }
             if (!page.events().isEmpty() || !page.gaps().isEmpty() || page.more() || proven) {
                 loop.counters.add(Counters.Kind.FEED_PAGES, 1);
@@ -138,6 +162,38 @@ final class FeedReads {
             }
             loop.post(() -> awaitMore(read, page));
             return null;
+        });
+    }
+
+    /** Of the histories' names: a feed of all tenants has one for each history of the directory, or none if those are not known yet. */
+    private List<TenantSalt> salts(FeedRead read) {
+        if (loop.directory.level() < Build.FIFTH_LEVEL) {
+            return List.of(TenantSalt.NONE);
+        } else if (read.feed.tenant() == null) {
+            return lostTokens.directorySalts();
+        }
+        Tenant tenant = loop.directory.tenant(read.feed.tenant());
+        return List.of(
+                tenant != null && lostTokens.mayHaveNamesake(tenant) ? TenantSalt.of(read.tenant) : TenantSalt.NONE);
+    }
+
+    private GivenUpEntries givenUp(HostedShard shard, List<TenantSalt> salts) {
+        return givenUp.compute(shard,
+                (_, known) -> known != null && known.salts.equals(salts)
+                        ? known
+                        : new GivenUpEntries(loop, shard.id, salts));
+    }
+
+    /** Scans again once the directory's copy is shown to be as new as the shard's entries. */
+    private void judge(FeedRead read, GivenUpEntries strangers, long after, boolean proven) {
+        long committed = read.shard.committed();
+        directoryReads.await(current -> {
+            if (current) {
+                strangers.judged = Math.max(strangers.judged, committed);
+                scan(read, after, proven);
+            } else {
+                read.pending.answer(GivenUpEntries.IN_DOUBT);
+            }
         });
     }
 

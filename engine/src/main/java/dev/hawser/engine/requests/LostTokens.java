@@ -3,6 +3,8 @@ package dev.hawser.engine.requests;
 import dev.hawser.api.Anchor;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.protocol.log.TenantSalt;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Knows the directory's recoveries, and which foreign tokens they may explain. */
@@ -15,4 +17,7 @@ public interface LostTokens {
 
     /** Names the directory's recoveries, as {@link Anchor#history} does a shard's. It is unknown until this node has all deltas. From any thread. */
     int directoryHistory();
+
+    /** One for each history that the directory has had, oldest first. It is empty until this node has all deltas. From any thread. */
+    List<TenantSalt> directorySalts();
 }

@@ -13,6 +13,7 @@ import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardsView;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.EntryMeter;
 import dev.hawser.storage.Store;
@@ -67,6 +68,8 @@ public final class PositionLags {
         final String tenant;
         /** For each shard, an index up to which no event waits. */
         final Map<Integer, Long> clearThrough = new HashMap<>();
+        /** The history in which that was found. */
+        final Map<Integer, Integer> histories = new HashMap<>();
         /** For each shard in which an event waits, the last removal that it had then. */
         final Map<Integer, Long> lastRemovals = new HashMap<>();
         long unreadMillis = NOTHING_UNREAD;
@@ -189,19 +192,37 @@ public final class PositionLags {
         for (int slot = 0; slot < Math.min(cursor.width(), ofAll ? loop.directory.shardCount() : own.size()); slot++) {
             HostedShard read = shards.get(ofAll ? slot : own.get(slot));
             if (read != null && read.isAnswering() && (feed.tenant() == null || tenant.shards().contains(read.id))) {
-                oldest = Math.min(oldest, firstUnread(history, read, feed, tenant, cursor.place(slot).after(), search));
+                oldest = Math.min(oldest, firstUnread(history, read, feed, tenant, cursor.place(slot), search));
             }
         }
         return oldest;
+    }
+
+    /** Where its reader would go on, if it accepted any loss. */
+    private long kept(History history, HostedShard shard, Lineage lineage, Tenant keeper, Cursor.Place place) {
+        Anchor seen = place.seen();
+        TenantSalt salt = TenantSalt.of(keeper.id());
+        Reply.Failure loss = lineage.asNamed(seen.history(), List.of(salt)).lossOf(seen);
+        Store.Slot slot = loss == null || seen.index() > shard.committed()
+                ? null
+                : history.slot(shard.id, seen.index());
+        return loss == null || (slot != null && salt.matches(seen, slot.position().anchor()))
+                ? place.after()
+                : loss.version();
     }
 
     private boolean mayReadFurther(History history) {
         return furtherPages++ < MOST_FURTHER_PAGES && !history.hasHadItsTurn();
     }
 
-    private long firstUnread(History history, HostedShard shard, Cursor.Feed feed, Tenant keeper, long from,
+    private long firstUnread(History history, HostedShard shard, Cursor.Feed feed, Tenant keeper, Cursor.Place from,
             Search search) {
-        long after = search.clearThrough.getOrDefault(shard.id, from);
+        Lineage lineage = Lineage.committed(loop, shard, TenantSalt.NONE);
+        if (!Objects.equals(search.histories.get(shard.id), lineage.name())) {
+            search.clearThrough.put(shard.id, kept(history, shard, lineage, keeper, from));
+            search.histories.put(shard.id, lineage.name());
+        }
+        long after = search.clearThrough.getOrDefault(shard.id, from.after());
         long lastRemoval = store.rulings(shard.id).lastRemoval();
         for (int i = 0; after < shard.committed()
                 && (i < PAGE_LIMITS.size() || mayReadFurther(history)); i++) {

@@ -13,6 +13,7 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.Store;
 import java.util.List;
@@ -80,7 +81,8 @@ final class PositionSaves {
         int slot = cursor.feed().tenant() == null
                 ? shard
                 : cursor.feed().stream() != null ? 0 : tenant.shards().shards().indexOf(shard);
-        return slot >= 0 && slot < cursor.width() && history.keepsAllAfter(shard, cursor.place(slot).seen());
+        return slot >= 0 && slot < cursor.width()
+                && history.keepsAllAfter(shard, cursor.place(slot).seen(), TenantSalt.of(tenant.id()));
     }
 
     /** Why the save may not follow this committed version of the position, or null. It may wait for the disk. */

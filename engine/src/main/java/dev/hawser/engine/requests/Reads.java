@@ -199,8 +199,9 @@ final class Reads {
 
     /** From any thread. A leader of an earlier release would not know a guard, so none is offered below level 5. */
     void history(HostedShard shard, int directory, PendingRead pending) {
-        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(), () -> pending.answer(new Reply.History(
-                Lineage.toCommit(loop, shard).name(), directory, loop.directory.level() >= Build.FIFTH_LEVEL)),
+        loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
+                () -> pending.answer(Lineage.toCommit(loop, shard).forWriters(
+                        directory, loop.directory.level() >= Build.FIFTH_LEVEL, shard.committed())),
                 shard::refusal));
     }
 

@@ -48,6 +48,8 @@ public final class RequestHandler {
             "occurred_at needs level 4; leave it out, or finish the upgrade with 'hawser cluster upgrade'");
     private static final Reply.Failure NO_ERASURE_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
             "erasing needs level 4; finish the upgrade with 'hawser cluster upgrade'");
+    private static final Reply.Failure NO_CLAIMS_YET = Reply.Failure.of(ErrorCode.BAD_REQUEST,
+            Limits.CLAIMS + " needs level 5; finish the upgrade with 'hawser cluster upgrade'");
     private static final int MAX_AWAITING_DIRECTORY = 1024;
 
     /** What a request's wait for the directory has shown of this node's copy. */
@@ -78,7 +80,7 @@ public final class RequestHandler {
         this.freshness = freshness;
         this.directoryReads = directoryReads;
         reads = new Reads(shards);
-        feeds = new FeedReads(shards, reads, lostTokens);
+        feeds = new FeedReads(shards, reads, lostTokens, directoryReads);
         erasures = new Erasures(shards, approvals, archived);
         admission = new Admission(shards.fairQueue, loop.now());
     }
@@ -198,6 +200,8 @@ public final class RequestHandler {
             retryAfterDirectorySync(request, reservation, version, sync, ONE_STREAM_ONLY, reply);
         } else if (directory.level() < Build.FOURTH_LEVEL && request instanceof Request.Erase) {
             retryAfterDirectorySync(request, reservation, version, sync, NO_ERASURE_YET, reply);
+        } else if (directory.level() < Build.FIFTH_LEVEL && makesClaim(request)) {
+            retryAfterDirectorySync(request, reservation, version, sync, NO_CLAIMS_YET, reply);
         } else if (name != null && directory.rules().isDeleted(name) && !(request instanceof Request.Locate)) {
             reply.accept(Removed.TENANT_DELETED);
         } else {
@@ -228,6 +232,12 @@ public final class RequestHandler {
         }
         int recoveries = lostTokens.directoryHistory();
         return recoveries != Anchor.UNKNOWN && recoveries != guard.directory();
+    }
+
+    private static boolean makesClaim(Request request) {
+        return request instanceof Request.Batch batch
+                ? batch.appends().stream().anyMatch(append -> append.stream().equals(Limits.CLAIMS))
+                : request instanceof Request.Append append && append.stream().equals(Limits.CLAIMS);
     }
 
     private static boolean allows(Credential credential, Request request) {

@@ -10,6 +10,8 @@ import dev.hawser.directory.topology.Eras;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.TenantSalt;
+import dev.hawser.protocol.quorum.ColdStart;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,6 +49,29 @@ class LineageTest {
         assertEquals(60, resumesAfter(now, restored, 90));
         assertNull(resumesAfter(now, recovered, 40));
         assertNull(resumesAfter(now, now, 90));
+    }
+
+    private static Lineage restarted(Lineage before, int name, long index) {
+        return new Lineage(before.eras(), 0, before.forks(),
+                Stream.concat(before.starts().stream(), Stream.of(new ColdStart(index, name))).toList(),
+                TenantSalt.NONE);
+    }
+
+    @Test
+    void aReaderGoesOnFromBeforeTheFirstColdStartThatItHasNotSeen() {
+        Lineage recovered = recovered(ORIGINAL, 0x12345678, 40, true);
+        Lineage now = restarted(restarted(restarted(recovered, 1, 10), 2, 20), 3, 50);
+        assertEquals(9, resumesAfter(now, ORIGINAL, 90));
+        assertEquals(19, resumesAfter(now, restarted(ORIGINAL, 1, 10), 90));
+        assertEquals(40, resumesAfter(now, restarted(ORIGINAL, 2, 20), 90));
+        assertEquals(0, resumesAfter(now, restarted(ORIGINAL, 3, 30), 90), "the same process led another log");
+        assertEquals(0, resumesAfter(now, restarted(ORIGINAL, 4, 30), 90));
+        assertNull(resumesAfter(now, restarted(recovered, 4, 60), 90), "no recovery explains it");
+
+        for (int name = 5; now.starts().size() < ColdStart.MOST; name++) {
+            now = restarted(now, name, 60 + name);
+        }
+        assertEquals(0, resumesAfter(now, ORIGINAL, 90), "an earlier one may have left the list");
     }
 
     @Test

@@ -31,7 +31,6 @@ import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -273,9 +272,11 @@ class GivenUpEventsTest {
             assertEquals(Anchor.ORIGINAL, now.name(), "the shard itself has had no recovery");
             Request.Append third = new Request.Append(key, LATE_TENANT, Stage.STREAM, Request.Append.ANY_VERSION,
                     List.of(Event.json("third", "", "3")));
-            Stage.assertRefused(s.ask(s.leader(far), third.guarded(new Guard(now.name(), Anchor.ORIGINAL, false))),
+            Stage.assertRefused(
+                    s.ask(s.leader(far), third.guarded(new Guard(now.last().guard(), Anchor.ORIGINAL, false))),
                     ErrorCode.LOST_IN_RESTORE);
-            assertEquals(1, s.commit(far, third.guarded(new Guard(now.name(), now.directory(), false))).version());
+            assertEquals(1,
+                    s.commit(far, third.guarded(new Guard(now.last().guard(), now.directory(), false))).version());
         });
     }
 
@@ -286,7 +287,33 @@ class GivenUpEventsTest {
 
     @Test
     void soIsOneOfAllTenants() {
-        KnownBug.shows("but was: <dev.hawser.api.Reply.FeedPage>", () -> readPastALostTenant(null));
+        readPastALostTenant(null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFeedOfAllTenantsGoesOnFromBeforeTheLostOneAndLeavesItOut(boolean isTrimmed) {
+        play(s -> {
+            s.world.localRetentionBytes = 1;
+            Function<Anchor, Reply> feed = seen -> s.ask(s.d,
+                    new Request.Feed(s.world.keys.adminKey(), null, null, 0, seen.index(), 10, 0, seen));
+            List<Reply.FeedPage> old = new ArrayList<>();
+            loseTenant(s, () -> old.add(assertInstanceOf(Reply.FeedPage.class, feed.apply(Anchor.START))));
+            long lost = old.getFirst().events().getLast().index();
+            s.commit(farSide(s));
+            if (isTrimmed) {
+                new Archivist(s.world, s.operator).setArchive();
+                s.within(60 * SECOND, "D has trimmed", () -> Archiving.trimmed(s.d) > lost);
+            }
+            s.run(5 * SECOND);
+
+            assertEquals(lost - 1,
+                    Stage.assertRefused(feed.apply(old.getFirst().anchorAt(lost)), ErrorCode.LOST_IN_RESTORE)
+                            .version());
+            Reply.FeedPage rest = assertInstanceOf(Reply.FeedPage.class, feed.apply(old.getFirst().anchorAt(lost - 1)));
+            assertEquals(List.of(Stage.TENANT), rest.events().stream().map(StoredEvent::tenant).toList());
+            assertInstanceOf(Reply.FeedPage.class, feed.apply(rest.anchorAt(rest.through())));
+        });
     }
 
     private static void readPastALostTenant(String tenant) {
@@ -304,7 +331,8 @@ class GivenUpEventsTest {
             s.until("D has searched its logs", () -> hasSetAside(s.d));
 
             assertInstanceOf(Reply.FeedPage.class, feed.apply(end.get()));
-            assertEquals(0, Stage.assertRefused(feed.apply(old.getFirst()), ErrorCode.LOST_IN_RESTORE).version());
+            assertEquals(tenant == null ? old.getFirst().index() - 1 : 0,
+                    Stage.assertRefused(feed.apply(old.getFirst()), ErrorCode.LOST_IN_RESTORE).version());
         });
     }
 

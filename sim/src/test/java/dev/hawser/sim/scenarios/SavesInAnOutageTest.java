@@ -32,7 +32,10 @@ class SavesInAnOutageTest {
     private static Cursor end(Stage s) {
         commit(s, s.newAppend());
         Cursor cursor = start(s);
-        cursor.moveTo(Cursor.Place.after(0, s.last(s.leader(members(s))).anchor()));
+        Machine leader = s.leader(members(s));
+        Reply.FeedPage page = assertInstanceOf(Reply.FeedPage.class,
+                s.ask(leader, new Request.Feed(s.key, Stage.TENANT, null, 0, s.last(leader).index(), 1, 0)));
+        cursor.moveTo(Cursor.Place.after(0, page.anchorAt(page.through())));
         return cursor;
     }
 
