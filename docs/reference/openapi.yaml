@@ -383,6 +383,7 @@ paths:
       summary: Store JSON Lines, each stream's in order. It is not atomic, and can be sent again.
       parameters:
         - $ref: '#/components/parameters/ignore'
+        - {name: history, in: query, description: 'For a file in parts: new, and then that of the last reply.', schema: {type: string}}
       requestBody:
         required: true
         content:
@@ -848,6 +849,7 @@ components:
         events: {type: integer}
         written: {type: integer}
         skipped: {type: integer}
+        history: {type: string, description: 'For the next part. Absent unless the request had one.'}
         position_saves: {type: integer, description: "An export's saves of positions, which were left out. Absent if none."}
     NodeAddress:
       type: object

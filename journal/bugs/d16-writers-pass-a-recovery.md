@@ -16,6 +16,18 @@
 - **What a second tester broke.** With one node of `66bfdd3c` down, a model tester's import and sink stored nothing: they waited for every member to call the question too new. A majority now
   settles that (`BatchOutcomeTest.aMajorityThatIsTooOldSettlesAShardsHistory`).
 
+## Past a put-back
+
+- **Found by.** A model tester, whose part was the clients.
+- **How it showed.** With no archive, nodes that were put back take writes before their command has run. An import exited with 0 and without three lines, and the sink stored later records ahead of the lost ones.
+- **Cause.** A put-back keeps the history's name until its recovery.
+- **Fix.** A guard also names the shard's last [cold start](j24-accepted-loss-after-an-unseen-put-back.md), so any restart of all members ends it. The writer then asks how far the log was kept under its guard, and goes on
+  only if that covers all that it knew of (`WrittenParts`). A sink's task waits for the recovery's name, and then fails.
+- **Rejected.** The last token in each write, for which the leader would read its disk, or the archive, before each append.
+- **Test.** `FeedsAcrossHistoriesTest.aWriterGoesOnAfterARestartOnlyIfItsWritesAreKept`.
+- **Cost.** After a restart of all of a shard's members, each writer has one write refused, and asks one question.
+- **Limit.** A sink's task that starts between the put-back and its command knows nothing of what earlier tasks stored. It loses nothing, since it fails at the recovery, but the replay then comes behind what it has written.
+
 ## Leads that were tried
 
 | Lead | Outcome | Test, seen to fail without the fix |
@@ -25,4 +37,4 @@
 | A sink whose converters change gets `id_conflict` for redeliveries. | By reading, it does, and nothing is lost. But the message advised a new generation, which would store the topic twice. It now names both causes. | None |
 | A guard missed a lost tenant whose shard needed no recovery. | Real. It now names the directory's history too, so any recovery of the directory stops these writers. A leader that is still copying that history cannot check it, and the writer's next question then does. | `GivenUpEventsTest.aGuardedWriterDoesNotGoOnInATenantThatTookALostOnesName`, `ImporterTest.itDoesNotEndWellAfterARecoveryOfTheDirectory` |
 | Just after `cluster upgrade`, a node that is behind gave a false `lost_in_restore`. | Real by reading: it called the history unknown. A node now always names it, and says apart from that whether guards are taken. | `ImporterTest.aNodeThatHasYetToHearOfTheUpgradeReportsNoLoss` |
-| A recovery between the parts of an HTTPS import goes unnoticed. | Real by reading, and open. Parts are separate requests, as appends are, so only the caller could carry a guard from one to the next. The manual says what to do. | None |
+| A recovery between the parts of an HTTPS import goes unnoticed. | Real. A part now takes the `history` of the reply before it, which is the guard's text, and the manual's example passes it on. For a caller that does not, no fix exists: its part has the same bytes as an import of its own, which must be stored after a recovery. | `ImportAndListTest.aPartIsStoredOnlyInTheHistoryOfThePartBefore` |

@@ -7,7 +7,11 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.protocol.Shards;
+import dev.hawser.wire.MalformedException;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +28,12 @@ import java.util.function.Function;
 /**
  * Keeps a long series of writes in one history of each shard, and of the directory: the one that it had when it was first asked. A restore or a
  * recovery begins another, which may lack the earlier writes. The later ones then get {@code lost_in_restore}, so that none
- * overtakes those that were lost. Below level 5 it guards nothing. Applications get one with their {@link Importer}.
+ * overtakes those that were lost. So they do once a shard has been put back to before one of them. Below level 5 it guards nothing. Applications get one with their {@link Importer}.
  */
 public final class HistoryGuard {
     private static final int QUESTIONS_AT_ONCE = 16;
+    private static final Reply.Failure RESTARTED = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
+            "all of a shard's members have restarted");
 
     private final BiConsumer<Request, Consumer<Reply>> sender;
     private final String key;
@@ -35,6 +41,7 @@ public final class HistoryGuard {
     private final Map<Request, CompletableFuture<Reply>> underWay = new ConcurrentHashMap<>();
     private final Map<String, ShardRange> tenants = new ConcurrentHashMap<>();
     private final Map<Integer, Integer> histories = new ConcurrentHashMap<>();
+    private final Map<Integer, WrittenParts> written = new ConcurrentHashMap<>();
     private final AtomicInteger directory = new AtomicInteger(Anchor.UNKNOWN);
 
     /** For events whose JSON has been checked, and whose arrays nobody will change. See {@link Guard#comparesMetadata}. */
@@ -71,17 +78,44 @@ public final class HistoryGuard {
         return recovered;
     }
 
+    /** URL-safe text of what it has learnt, for {@link #resume}. It has about 25 characters for each shard. */
+    public String text() {
+        WireWriter out = new WireWriter().number(Integer.toUnsignedLong(directory.get()));
+        new TreeMap<>(written).forEach((shard, parts) -> parts
+                .write(out.number(shard)
+                        .number(Integer.toUnsignedLong(histories.getOrDefault(shard, Anchor.UNKNOWN)))));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    }
+
+    /** Goes on from another guard. Returns false if that is not the {@link #text} of one, and must then not be used. */
+    public boolean resume(String text) {
+        try {
+            WireReader in = new WireReader(Base64.getUrlDecoder().decode(text));
+            directory.set((int) in.number());
+            while (in.hasMore()) {
+                int shard = in.smallNumber();
+                histories.put(shard, (int) in.number());
+                written.put(shard, WrittenParts.read(in));
+            }
+            return text().equals(text) && !histories.containsValue(Anchor.UNKNOWN)
+                    && (histories.isEmpty() || directory.get() != Anchor.UNKNOWN);
+        } catch (MalformedException | IllegalArgumentException e) {
+            return false;
+        }
+    }
+
     private CompletableFuture<Void> askAll(List<Integer> shards) {
         CompletableFuture<?>[] queues = new CompletableFuture<?>[QUESTIONS_AT_ONCE];
         Arrays.fill(queues, CompletableFuture.completedFuture(0));
         for (int i = 0; i < shards.size(); i++) {
             int shard = shards.get(i);
-            queues[i % queues.length] = queues[i % queues.length].thenCompose(before -> historyNow(shard));
+            queues[i % queues.length] = queues[i % queues.length].thenCompose(before -> guardNow(shard));
         }
         return CompletableFuture.allOf(queues);
     }
 
-    private CompletableFuture<Integer> historyNow(int shard) {
+    /** For {@link Guard#history}. */
+    private CompletableFuture<Integer> guardNow(int shard) {
         return ask(new Request.History(key, shard)).thenApply(reply -> {
             Reply.History now = Reply.Failure.UNKNOWN_REQUEST.equals(reply)
                     ? new Reply.History(Anchor.UNKNOWN, Anchor.UNKNOWN, false)
@@ -95,8 +129,13 @@ public final class HistoryGuard {
                 throw HawserException.of(Reply.Failure.ofAnotherHistory(shard));
             } else if (first != Anchor.UNKNOWN && firstDirectory != now.directory()) {
                 throw HawserException.of(Reply.Failure.ofAnotherDirectory());
+            } else if (first == Anchor.UNKNOWN) {
+                return first;
+            } else if (!written.computeIfAbsent(shard, unwritten -> new WrittenParts(now.last())).goOnIn(now)) {
+                throw HawserException.of(Reply.Failure.of(ErrorCode.LOST_IN_RESTORE, "shard " + shard
+                        + " has been put back to an older copy, which may lack earlier writes; begin again once it is recovered"));
             }
-            return first;
+            return now.last().guard();
         });
     }
 
@@ -123,14 +162,31 @@ public final class HistoryGuard {
     }
 
     private void send(int shard, Function<Guard, Request> guarded, Consumer<Reply> onReply) {
-        Integer known = histories.get(shard);
-        then(known == null ? historyNow(shard) : CompletableFuture.completedFuture(known),
-                history -> sender.accept(
-                        guarded.apply(history == Anchor.UNKNOWN
-                                ? Guard.NONE
-                                : new Guard(history, directory.get(), comparesMetadata)),
-                        onReply),
-                onReply);
+        WrittenParts parts = written.get(shard);
+        if (parts != null) {
+            Guard guard = new Guard(parts.guard(), directory.get(), comparesMetadata);
+            sender.accept(guarded.apply(guard), reply -> take(shard, parts, guard, reply, onReply));
+        } else if (histories.getOrDefault(shard, Anchor.ORIGINAL) == Anchor.UNKNOWN) {
+            sender.accept(guarded.apply(Guard.NONE), onReply);
+        } else {
+            then(guardNow(shard), learnt -> send(shard, guarded, onReply), onReply);
+        }
+    }
+
+    /** A restart of all of a shard's members ends a guard too. If it has lost nothing, the writes are sent again. */
+    private void take(int shard, WrittenParts parts, Guard guard, Reply reply, Consumer<Reply> onReply) {
+        List<Reply> results = reply instanceof Reply.Batch batch ? batch.results() : List.of(reply);
+        results.forEach(result -> parts.note(guard, result));
+        if (results.stream().noneMatch(HistoryGuard::isLoss)) {
+            onReply.accept(reply);
+        } else {
+            then(guardNow(shard), renewed -> onReply.accept(RESTARTED),
+                    failure -> onReply.accept(isLoss(failure) ? failure : RESTARTED));
+        }
+    }
+
+    private static boolean isLoss(Reply reply) {
+        return reply instanceof Reply.Failure failure && failure.code() == ErrorCode.LOST_IN_RESTORE;
     }
 
     /** Joins the same question, if that is under way. */

@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -121,12 +120,7 @@ public final class Importer {
         this(new HistoryGuard(client, false), client.scheduler()::requireMayBlock, Snapshots::of, patience);
     }
 
-    /** For a server, which has its own way to the shards. Its events are not copied, so it must not change their arrays. */
-    public Importer(BiConsumer<Request, Consumer<Reply>> sender, String key, Duration patience) {
-        this(new HistoryGuard(sender, key, false), patience);
-    }
-
-    /** Goes on from other importers that had this guard. Its events are not copied either. */
+    /** Goes on from other importers that had this guard. Its events are not copied, so their arrays must not change. */
     public Importer(HistoryGuard guard, Duration patience) {
         this(guard, () -> {}, UnaryOperator.identity(), patience);
     }

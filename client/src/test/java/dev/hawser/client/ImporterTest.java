@@ -196,7 +196,7 @@ class ImporterTest {
 
     /** Of a cluster with one shard. */
     private Importer over(BiConsumer<Request, Consumer<Reply>> writes, Duration patience) {
-        return new Importer((request, onReply) -> {
+        return new Importer(new HistoryGuard((request, onReply) -> {
             if (!(request instanceof Request.Write write)) {
                 onReply.accept(request instanceof Request.Locate
                         ? new Reply.Located(new ShardRange(0, 1, 1))
@@ -206,7 +206,7 @@ class ImporterTest {
             } else {
                 onReply.accept(Reply.Failure.ofAnotherHistory(0));
             }
-        }, "key", patience);
+        }, "key", false), patience);
     }
 
     private static Reply stored(int events) {

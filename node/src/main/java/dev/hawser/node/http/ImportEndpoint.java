@@ -4,6 +4,7 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.HistoryGuard;
 import dev.hawser.client.Importer;
 import dev.hawser.pools.Resource;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletionException;
 /** Stores a body of JSON Lines, as the command does a file. */
 record ImportEndpoint(Backend backend) implements Endpoints.Endpoint {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final String FIRST_PART = "new";
     /** What the importer holds for an event beside its bytes, if it has a stream to itself. */
     private static final int EVENT_OVERHEAD_BYTES = 512;
     private static final int SHORTEST_LINE_BYTES = "{'tenant':1,'stream':1,'id':1,'data':1}".length();
@@ -22,7 +24,7 @@ record ImportEndpoint(Backend backend) implements Endpoints.Endpoint {
     @Override
     public CompletableFuture<Response> serve(HttpCall call) {
         String key = call.key();
-        call.target().allow("ignore");
+        call.target().allow("ignore", "history");
         String ignore = call.target().text("ignore");
         List<String> ignored = ignore == null ? List.of() : List.of(ignore.split(",", -1));
         // One body can make thousands of appends, so a stranger is turned away before any.
@@ -35,9 +37,15 @@ record ImportEndpoint(Backend backend) implements Endpoints.Endpoint {
     private Response store(HttpCall call, String key, List<String> ignored) {
         call.reserve(Resource.CALLS, 1);
         call.reserve(Resource.BYTES, (long) EVENT_OVERHEAD_BYTES * mostEvents(call.body()));
-        Importer importer = new Importer((request, onReply) -> {
+        HistoryGuard guard = new HistoryGuard((request, onReply) -> {
             var _ = backend.send(request).thenAccept(onReply);
-        }, key, PATIENCE).withoutBatches();
+        }, key, false);
+        String history = call.target().text("history");
+        if (history != null && !history.equals(FIRST_PART) && !guard.resume(history)) {
+            throw Problem
+                    .badRequest("history must be " + FIRST_PART + ", or the history in the reply to the part before");
+        }
+        Importer importer = new Importer(guard, PATIENCE).withoutBatches();
         long positionSaves;
         try {
             positionSaves = new EventLines(new Lines(call.body()), ignored, "the parameter ignore",
@@ -53,6 +61,9 @@ record ImportEndpoint(Backend backend) implements Endpoints.Endpoint {
             json.writeNumberField("events", importer.written() + importer.skipped());
             json.writeNumberField("written", importer.written());
             json.writeNumberField("skipped", importer.skipped());
+            if (history != null) {
+                json.writeStringField("history", guard.text());
+            }
             if (positionSaves > 0) {
                 json.writeNumberField("position_saves", positionSaves);
             }

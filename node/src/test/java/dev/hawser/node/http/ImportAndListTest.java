@@ -18,6 +18,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
 import dev.hawser.client.Events;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HistoryGuard;
 import dev.hawser.client.Importer;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.client.StreamList;
@@ -94,6 +95,25 @@ class ImportAndListTest {
         assertEquals("0", cluster.post(1, key, "/v1/import", "").text("events"));
         assertEquals(IntStream.range(0, 3000).filter(n -> n % 3 == 0).mapToObj(String::valueOf).toList(), cluster
                 .get(2, key, "/v1/tenants/moved/streams/s0/events?limit=1000").json().findValuesAsText("id"));
+    }
+
+    /** The last part's history is as a guard would have it if the shard had been recovered since. */
+    @Test
+    void aPartIsStoredOnlyInTheHistoryOfThePartBefore() {
+        String key = cluster.tenant("parts", 1);
+        String history = cluster.post(1, key, "/v1/import?history=new", lines("parts", 0, 3)).text("history");
+        assertEquals("3", cluster.post(2, key, "/v1/import?history=" + history, lines("parts", 3, 6)).text("written"));
+        assertEquals("400 bad_request", cluster.post(1, key, "/v1/import?history=x", lines("parts", 6, 9)).problem());
+
+        HistoryGuard before = new HistoryGuard((_, reply) -> reply.accept(new Reply.History(7, Anchor.ORIGINAL, true)),
+                key, false);
+        before.learn(cluster.nodes.admin().locateAsync("parts").join().shards()).join();
+        for (String part : List.of(lines("parts", 6, 9), "")) {
+            assertEquals("410 lost_in_restore",
+                    cluster.post(3, key, "/v1/import?history=" + before.text(), part).problem());
+        }
+        assertEquals(List.of("0", "3"),
+                cluster.get(2, key, "/v1/tenants/parts/streams/s0/events").json().findValuesAsText("id"));
     }
 
     @Test

@@ -3,26 +3,34 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.protocol.Shards.DIRECTORY;
 import static dev.hawser.sim.world.Scheduler.MICRO;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.client.HawserException;
+import dev.hawser.client.HistoryGuard;
+import dev.hawser.client.Importer;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
-import dev.hawser.testkit.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,8 +159,29 @@ class FeedsAcrossHistoriesTest {
     }
 
     @Test
-    void butNotIfEveryRecordOfThatRecoveryIsLost() {
-        KnownBug.shows("where the reader goes on", () -> recoverFromALogThatMissedAPutBack(false));
+    void andNotPastThePutBackIfEveryRecordOfThatRecoveryIsLost() {
+        recoverFromALogThatMissedAPutBack(false);
+    }
+
+    /** The reader's cursor names the first restart, which the recovery keeps. */
+    @Test
+    void aPowerCutBeforeTheLossLeavesTheReaderAtTheCut() {
+        Stage.play(SHAPE, s -> {
+            s.operator.move(DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            putBack(s, () -> {});
+            s.commit();
+            s.run(2 * SECOND);
+            s.c.kill();
+            s.commit(s.a, s.b);
+            Anchor seen = end(s, s.leader(List.of(s.a, s.b)));
+            long kept = recoverWithout(s, s.a, s.b).forks().getFirst().shared();
+            s.commit();
+            assertTrue(0 < kept && seen.history() != Anchor.ORIGINAL);
+            assertEquals(kept, Stage
+                    .assertRefused(s.ask(s.leader(s.nodes), feed(s, seen, 0)), ErrorCode.LOST_IN_RESTORE).version());
+            s.endsDown();
+        });
     }
 
     /** C's log was put back and then took other events, at places that the reader has passed. No disk keeps the first record. */
@@ -162,6 +191,7 @@ class FeedsAcrossHistoriesTest {
             s.recover();
             List<Anchor> seen = new ArrayList<>();
             putBack(s, () -> {
+                seen.add(s.last(s.a).anchor());
                 IntStream.range(0, 20).forEach(_ -> s.commit());
                 seen.add(end(s, s.leader(s.nodes)));
             });
@@ -177,9 +207,37 @@ class FeedsAcrossHistoriesTest {
                     isRecordArchived ? List.of(first) : List.of(), _ -> {}, _ -> true));
             s.commit();
 
-            Reply reply = s.ask(s.leader(s.nodes), feed(s, seen.getFirst(), 0));
-            assertEquals(0, Stage.assertRefused(reply, ErrorCode.LOST_IN_RESTORE).version(),
+            Reply reply = s.ask(s.leader(s.nodes), feed(s, seen.getLast(), 0));
+            assertEquals(isRecordArchived ? 0 : seen.getFirst().index(),
+                    Stage.assertRefused(reply, ErrorCode.LOST_IN_RESTORE).version(),
                     "where the reader goes on");
+            s.endsDown();
+        });
+    }
+
+    /** No recovery has run yet. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWriterGoesOnAfterARestartOnlyIfItsWritesAreKept(boolean areLost) {
+        Stage.play(SHAPE, s -> {
+            s.endChecks();
+            HistoryGuard guard = new HistoryGuard(
+                    (request, onReply) -> onReply.accept(s.ask(s.leader(s.nodes), request)), s.key, false);
+            Consumer<String> write = id -> assertDoesNotThrow(() -> {
+                Importer importer = new Importer(guard, Duration.ofMinutes(1));
+                importer.add(1, Stage.TENANT, "imported", Event.json(id, "", "1"));
+                assertTrue(importer.flush(Duration.ofMinutes(1)), () -> String.valueOf(importer.lastSetback()));
+            });
+            write.accept("first");
+            putBack(s, () -> Stream.of("lost").filter(_ -> areLost).forEach(write));
+            if (areLost) {
+                assertEquals(ErrorCode.LOST_IN_RESTORE, assertInstanceOf(HawserException.class,
+                        assertThrows(AssertionError.class, () -> write.accept("next")).getCause()).code());
+            } else {
+                write.accept("next");
+            }
+            assertEquals(areLost ? 1 : 2, assertInstanceOf(Reply.Page.class, s.ask(s.leader(s.nodes),
+                    new Request.Read(s.key, Stage.TENANT, "imported", 0, 9, false, null))).head());
             s.endsDown();
         });
     }
