@@ -10,3 +10,4 @@
 - **Tests.** `SlowPagesTest.aPageOfManyShardsAsksForNoMoreThanTheLinkCarries`, which replaces the expected failure, and `silentShardsDoNotKeepAPageFromAskingTheOthers`. Both failed before.
 - **Cost.** A new client's first page of eight shards takes three round trips, not one.
 - **Open.** A node that makes a page for an HTTPS caller still asks eight shards at once, however slow its links to its peers. `SlowPagesTest` expects that failure.
+  By reading, `Wave` does not fit there: the node's own shards answer at once and open the window, and on a busy node two silent shards would look like a slow link, and hold up the others. The limit belongs where the node forwards a fetch.

@@ -350,6 +350,22 @@ test('an unknown append is not sent past the loss of those before it', async (t)
   }
 });
 
+// A known bug. The test fails once it is gone.
+test('an unknown append still goes ahead of the repeats if no success of its stream is remembered', async (t) => {
+  const { node, tenant } = await scripted(t, [unclear['a 504'], refuses(503, 'disk_full'), saves]);
+  await assert.rejects(tenant.append('s', { id: 'b', data: 2 }), OutcomeUnknownError);
+  // Here a recovery loses a, which an earlier process had stored. No reply to a plain append would show that.
+  await tenant.append('s', EVENT);
+  const sent = node.requests.slice(2).map(({ body }) => JSON.parse(body));
+  assert.deepEqual(
+    sent.map(({ events, expected_version }) => [events[0].id, expected_version]),
+    [
+      ['b', undefined],
+      ['a', undefined],
+    ],
+  );
+});
+
 test('a name whose addresses are too distant for Node.js to wait for gets more time', async (t) => {
   const roundTripMs = 600;
   const { connect } = tls;

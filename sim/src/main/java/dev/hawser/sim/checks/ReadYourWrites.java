@@ -10,6 +10,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamHead;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.EventsBody;
@@ -39,6 +40,7 @@ final class ReadYourWrites extends Check {
             world.reach(read.token() == null ? Landmark.FRESH_READ : Landmark.TOKEN_READ, call.boot);
         } else if (call.request instanceof Request.Feed feed && reply instanceof Reply.FeedPage page) {
             checkFeed(call, feed, page);
+            checkSalt(call, feed, page);
             world.reach(Landmark.FEED_READ, call.boot);
         } else if (call.request instanceof Request.Streams streams && reply instanceof Reply.Streams page) {
             checkListing(call, streams, page);
@@ -173,6 +175,18 @@ final class ReadYourWrites extends Check {
                             && body.sections().stream().anyMatch(section -> section.lastVersion() == event.version()
                                     && section.unsequenced().stream().equals(event.stream())));
             require(page.endsAppend(i) == ends, () -> call + " is wrong on whether an append ends at " + event);
+        }
+    }
+
+    /** A node that heard of level 5 during the call may have made the page before that, or after. */
+    private void checkSalt(Call call, Request.Feed feed, Reply.FeedPage page) {
+        boolean isSalted = call.level >= Build.FIFTH_LEVEL;
+        if (feed.tenant() == null || isSalted == call.boot.engine().directory().level() >= Build.FIFTH_LEVEL) {
+            for (Anchor anchor : page.anchors()) {
+                require(anchor.index() == 0 || (isSalted && feed.tenant() != null) != anchor
+                        .matches(history.log(feed.shard()).get((int) anchor.index() - 1).entry.position().anchor()),
+                        () -> call + " gives " + anchor + ", whose salt is wrong for level " + call.level);
+            }
         }
     }
 

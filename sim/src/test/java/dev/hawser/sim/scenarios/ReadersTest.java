@@ -15,6 +15,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.api.StreamAppend;
+import dev.hawser.archive.purge.Purge;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.Passes;
 import dev.hawser.client.feed.FeedBatch;
@@ -43,7 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The client's pages, followers and workers, against {@link FeedModel}. Filters, limits, packed entries, removals and a recovery are random. */
+/** The client's pages, followers and workers, against {@link FeedModel}. Filters, limits, packed entries, removals, trims, purges and a recovery are random. */
 class ReadersTest {
     private static final String TENANT = "wide";
     private static final int SHARDS = 3;
@@ -77,9 +78,11 @@ class ReadersTest {
         void run() {
             begin();
             work(12, true);
+            purgeAtTimes();
             s.c.kill();
             work(dice.nextInt(1, 5), false);
             List.of(s.a, s.b).forEach(Machine::wipe);
+            s.world.localRetentionBytes = 1;
             s.nodes.forEach(Machine::start);
             s.run(5 * SECOND);
             RecoveryRecord record = s.acceptLoss(0);
@@ -88,6 +91,7 @@ class ReadersTest {
             readers.forEach(Reader::recovered);
             s.commit();
             work(12, true);
+            purgeAtTimes();
             s.run(10 * SECOND);
             for (Reader reader : readers) {
                 for (int step = 0; step < 2000 && !reader.model.missing(reader.model.committed()).isEmpty(); step++) {
@@ -96,6 +100,12 @@ class ReadersTest {
                 assertEquals(List.of(), reader.model.missing(reader.model.committed()),
                         reader.getClass().getSimpleName() + " of " + reader.scope + " is stuck");
                 reader.stop();
+            }
+        }
+
+        private void purgeAtTimes() {
+            if (dice.oneIn(2)) {
+                PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY, (_, _) -> {});
             }
         }
 
