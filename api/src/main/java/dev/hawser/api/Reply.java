@@ -287,7 +287,7 @@ public sealed interface Reply {
     record History(int name, int directory, boolean guards, List<Part> parts) implements Reply {
         private static final int MOST_PARTS = 64;
 
-        /** @param guard for {@link Guard#history}, while this is the last part */
+        /** Its {@code guard} is for {@link Guard#history}, while this is the last part. */
         public record Part(int guard, long through) {
             public void write(WireWriter out) {
                 out.number(Integer.toUnsignedLong(guard)).number(through);

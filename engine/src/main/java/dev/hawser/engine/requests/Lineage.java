@@ -75,13 +75,13 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks, List<ColdS
 
     /** Of the log after so many of the cold starts that it lists. It leaves the lowest bit alone, so no name becomes unknown or original. */
     private int mark(int started) {
-        return started == 0 ? 0 : starts.get(started - 1).name() * SPREAD << 1;
+        return started == 0 ? 0 : (starts.get(started - 1).name() * SPREAD) << 1;
     }
 
     /** Whether it is this history after any cold start. One in 4,096 other names passes too, and then only gets another refusal. */
     private boolean hasSameRecoveries(int history) {
         int mark = history ^ name(eras.all().size(), forks.size());
-        return (mark & 1) == 0 && mark * GATHER >>> (ColdStart.NAME_BITS + 1) == 0;
+        return (mark & 1) == 0 && (mark * GATHER) >>> (ColdStart.NAME_BITS + 1) == 0;
     }
 
     /** Of the history after so many restores and recoveries. An era's term and a recovery's id are both random. */
