@@ -13,15 +13,16 @@
   | expects the current version | An earlier try would have raised it. |
   | has a cursor that has seen an entry of this shard, by index and hash, with nothing trimmed after it | An earlier try lies after that entry. |
 
-  A save that is the same as the newest asks the archive for two failure timeouts. With no answer it is stored directly after that newest, where a second copy changes only the version (`UnchangedSave`).
+  Any other save is sought in the archive's filters, as a random id is. Those were fetched only when first needed, which was too late in an outage. A leader that has seen a position's ids
+  fall now fetches them after each trim (`SaveFilters`).
 
-- **What a second tester broke.** At first an unchanged save skipped the archive always, and was not tied to the version that it equalled. A repeat of a trimmed save was stored again beside a healthy store,
-  and undid a reset that was in flight. Two tests of `SavesInAnOutageTest` showed both.
+- **What failed.** At first a save that changed nothing skipped the archive always. A second tester had a repeat of a trimmed save stored again beside a healthy store, where it undid a reset that was in flight.
+  Next it skipped the archive only in an outage, and was tied to the version that it equalled. That still stored a repeat twice, and is gone.
 - **Rejected.** Answering an unchanged save without storing it: its id would not be kept, so a late try could undo a reset. Also, never seeking a save's id in the archive. A late try of a trimmed save would then undo a reset, and the replay would be skipped.
-- **Left.** A save with no expected version still needs the store, if its id does not rise, when its cursor is behind the trim (its reader then needs the store too), or is
-  of one stream on another of the tenant's shards. So does any save whose predecessor is trimmed, since it is checked against that.
-- **Tests.** `SavesInAnOutageTest`: three failed before, one guards the reset, and one is an expected failure for what is left. `save-skips-the-archive` is planted.
-- **Cost.** While the store is down, an unchanged save can wait 1.2 s, and a repeat of a trimmed one is stored again, with a new version. That is an expected failure too.
+- **Left.** A save with no expected version, an id that does not rise and a cursor that is not past the trim is refused in an outage if the leader is new, or a filter errs, as one in a few hundred does.
+  No fix can end that: to tell every new id from all trimmed ones, a node would have to keep them all. A save whose predecessor is trimmed is checked against that, and so needs the store as a read of the position does.
+- **Tests.** `SavesInAnOutageTest`, in which one is an expected failure for what is left. `save-skips-the-archive` and `saves-filters-come-late` are planted.
+- **Cost.** A few reads of the store after each trim, for each of up to 1,024 such positions of a shard. In an outage, a save that changes nothing can now be refused like any other.
 
 ## Listings
 

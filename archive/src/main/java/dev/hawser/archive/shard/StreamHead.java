@@ -89,7 +89,8 @@ public record StreamHead(long version, long index, long firstIndex, byte[] great
         return compareIds(id, other) >= 0 ? id : other;
     }
 
-    private static int compareIds(byte[] id, byte[] other) {
+    /** The order in which ids rise. */
+    public static int compareIds(byte[] id, byte[] other) {
         return id.length != other.length ? id.length - other.length : Arrays.compareUnsigned(id, other);
     }
 

@@ -53,12 +53,14 @@ public final class Appends implements HostedShard.Listener {
     /** Waiting for a leader to be known or ready. */
     private final Waits.Line parked = new Waits.Line();
     private final Quotas quotas = new Quotas();
+    private final SaveFilters saveFilters;
 
     public Appends(HostedShard shard, ShardSet set, Shared shared) {
         this.shard = shard;
         this.set = set;
         this.shared = shared;
         loop = set.loop;
+        saveFilters = new SaveFilters(shard, set);
         proposer = new Proposer(shard, loop, set.fairQueue, shared.proposals, shared.meter);
     }
 
@@ -192,22 +194,14 @@ public final class Appends implements HostedShard.Listener {
 
     void lookUpElsewhere(PendingWrite append, RuntimeException why) {
         Turns lookUp = new Turns(shard, set, append, history -> {
-            try {
-                append.lookUp(history, shard);
-                loop.post(() -> submit(append));
-            } catch (NeedsArchiveException older) {
-                UnchangedSave unchanged = UnchangedSave.of(history, shard.id, append);
-                if (unchanged == null) {
-                    throw older;
-                }
-                loop.post(() -> unchanged.askTheArchive(shard, set));
-            }
+            append.lookUp(history, shard);
+            loop.post(() -> submit(append));
             return null;
         });
         boolean isLocal = why instanceof NotInMemoryException;
         if (loop.now() - append.deadline > 0) {
             append.answer(isLocal ? SLOW_DISK : Histories.ARCHIVE_LATE);
-        } else if (isLocal || append.isSave()) {
+        } else if (isLocal) {
             lookUp.amongLookups();
         } else {
             lookUp.atTheArchive();
@@ -219,10 +213,6 @@ public final class Appends implements HostedShard.Listener {
         String problem = version == 0 ? Limits.newStreamProblem(append.unsequenced.stream()) : null;
         if (problem != null) {
             append.refuse(ErrorCode.BAD_REQUEST, problem);
-        } else if (append.onlyAfter >= 0 && append.onlyAfter != version) {
-            append.onlyAfter = -1;
-            append.lookup = null;
-            loop.later(append);
         } else if (!PositionSaves.isSave(append.unsequenced) || append.checkedAgainst == version) {
             EventBatch section = new EventBatch(version + 1, proposer.timeMillis(), append.unsequenced);
             if (propose(append, section)) {
@@ -239,6 +229,7 @@ public final class Appends implements HostedShard.Listener {
     private @Nullable Reply checkSave(History history, PendingAppend save, long version) {
         Reply refusal = PositionSaves.refusal(loop, history, shard.id, save, version);
         if (refusal == null) {
+            saveFilters.note(history, save, version);
             save.checkedAgainst = version;
             loop.post(() -> submit(save));
         } else if (!save.provedFresh) {

@@ -26,8 +26,6 @@ final class PendingAppend extends PendingWrite {
     AppendLookup lookup;
     /** For the save of a position: the version that it may follow, or -1. */
     long checkedAgainst = -1;
-    /** For an {@link UnchangedSave} whose id was not sought in the archive: the one version after which it is harmless, or -1. */
-    long onlyAfter = -1;
     /** In a batch, the next append to the same stream, until that starts. */
     @Nullable
     PendingAppend next;

@@ -79,14 +79,23 @@ class SavesInAnOutageTest {
     }
 
     @Test
-    void soIsOneThatChangesNothing() {
-        play(s -> assertEquals(3, version(save(s, "a", start(s), ANY))));
+    void soIsAnyNewOneOfAPositionWhoseIdsHaveNotRisen() {
+        Archiving.play(s -> {
+            Cursor old = end(s);
+            assertEquals(1, version(save(s, "zz", start(s), ANY)));
+            assertEquals(2, version(save(s, "yy", start(s), ANY)));
+            Archiving.trimAll(s, 1);
+            s.run(3000 * MILLI);
+            assertEquals(3, version(save(s, "zzz", start(s), 2)));
+            s.world.archive.set(Fault.DOWN, 1);
+            assertEquals(4, version(save(s, "a", start(s), ANY)));
+            assertEquals(5, version(save(s, "b", old, ANY)));
+        });
     }
 
-    /** The second copy moves nothing, and only raises the version. */
     @Test
-    void inAnOutageARepeatThatChangesNothingIsStoredAgain() {
-        KnownBug.shows("P6 exactly once", () -> play(s -> save(s, "zz", start(s), ANY)));
+    void aRepeatThatChangesNothingIsNotStoredAgain() {
+        play(s -> assertTrue(assertInstanceOf(Reply.Failure.class, save(s, "zz", start(s), ANY)).isOfTheArchive()));
     }
 
     @Test
@@ -129,7 +138,7 @@ class SavesInAnOutageTest {
         });
     }
 
-    /** The leader cannot tell it from the late try below. */
+    /** A leader without the position's filters cannot tell it from the late try below. */
     @Test
     void aNewSaveOfACursorBehindTheTrimStillNeedsTheStore() {
         Cursor[] old = new Cursor[1];
