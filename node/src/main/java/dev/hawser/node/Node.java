@@ -5,6 +5,7 @@ import dev.hawser.admin.Clocks;
 import dev.hawser.admin.Present;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.LeaseClock;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.ClientOptions;
@@ -17,6 +18,7 @@ import dev.hawser.directory.topology.Genesis;
 import dev.hawser.engine.Engine;
 import dev.hawser.engine.directory.DirectoryStart;
 import dev.hawser.engine.liveness.WayRound;
+import dev.hawser.engine.requests.DistantLags;
 import dev.hawser.node.archive.ArchiveWatch;
 import dev.hawser.node.archive.Seeding;
 import dev.hawser.node.config.Bundle;
@@ -155,8 +157,6 @@ public final class Node implements NodeContext, AutoCloseable {
             traffic = new TrafficMeter(parts.latencies(), () -> Stream.of(ErrorCode.values())
                     .filter(code -> code.isPassing() && code != ErrorCode.MISROUTED)
                     .mapToLong(wiring.engine.counters()::refused).sum(), System::nanoTime);
-            lag = new LagWatch(wiring.engine);
-            onClose(lag);
             slowRequests = new SlowRequests(config.slowRequest(), System::nanoTime, alarms::log);
             operations = new Operations(wiring.engine, alarms, threads);
             wiring.keyRotation.register(operations);
@@ -178,6 +178,9 @@ public final class Node implements NodeContext, AutoCloseable {
                             // The pools refuse first, and by tenant.
                             .withMemoryBytes(pools().get(Resource.BYTES).capacity()));
             onClose(client);
+            HawserClient asNode = client.withKey("").withTimeout(DistantLags.PATIENCE);
+            lag = new LagWatch(wiring.engine, (node, question) -> asNode.callAsync(node, DistantLags.CALL, question));
+            onClose(lag);
             serve();
         } catch (IOException | RuntimeException e) {
             closeAll(alarms);
@@ -215,6 +218,8 @@ public final class Node implements NodeContext, AutoCloseable {
     private void serve() throws IOException {
         AdminOperations.register(this, operations());
         ProofOperations.register(operations, engine(), client);
+        operations.registerForNodes(DistantLags.CALL, (asker, question) -> new Reply.Result(
+                Operations.inTurn(Limits.PAGE_BYTES, () -> engine().positionLags().answer(asker, question))));
         NodeConfig config = config();
         ClientPort port = new ClientPort(this::handlerFor, buffers, refusals());
         // The port bounds its own connections, by who pays for them.

@@ -18,19 +18,25 @@ import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.EntryMeter;
 import dev.hawser.storage.Store;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the saved positions that an event waits for. It uses only this node's replicas, since a node may learn nothing of other
- * shards: it sees a position that one of them keeps, at its places in any of them. For one thread, which may wait for the archive.
+ * Finds the saved positions that an event waits for. It sees a position that one of this node's replicas keeps, at its places in any of
+ * them. For the shards that no member has, the position's leader {@link DistantLags asks}. For one thread, which may wait for the archive.
  */
 public final class PositionLags {
     private static final long NOTHING_UNREAD = Long.MAX_VALUE;
@@ -73,9 +79,16 @@ public final class PositionLags {
         /** For each shard in which an event waits, the last removal that it had then. */
         final Map<Integer, Long> lastRemovals = new HashMap<>();
         long unreadMillis = NOTHING_UNREAD;
+        /** Its places that another node may be asked about, and the oldest event that was last found at any. */
+        final List<DistantLags.Place> elsewhere = new ArrayList<>();
+        long distantMillis = NOTHING_UNREAD;
 
         Search(String tenant) {
             this.tenant = tenant;
+        }
+
+        long oldestMillis() {
+            return Math.min(unreadMillis, distantMillis);
         }
     }
 
@@ -95,8 +108,14 @@ public final class PositionLags {
         loop = shards.loop();
     }
 
-    /** Looks at every position, while {@code goesOn}. */
+    /** Looks at every position, while {@code goesOn}, and only in this node's replicas. */
     public List<Behind> survey(BooleanSupplier goesOn) {
+        return survey(goesOn, (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()));
+    }
+
+    /** {@code call} takes a question to another node, and gives its {@link #answer}. */
+    public List<Behind> survey(BooleanSupplier goesOn, BiFunction<Integer, byte[], CompletableFuture<byte[]>> call) {
+        DistantLags distant = new DistantLags(loop.directory, loop.platform.random(), call);
         Map<Save, Search> found = new HashMap<>();
         for (Tenant tenant : loop.directory.tenants()) {
             if (loop.directory.rules().isDeleted(tenant.name())) {
@@ -107,17 +126,18 @@ public final class PositionLags {
                 // Each member holds other shards of a wide tenant. For one shard, the leader's look is enough.
                 if (shard != null && shard.isAnswering() && goesOn.getAsBoolean()
                         && (tenant.shards().width() > 1 || shard.redirection() == null)) {
-                    survey(tenant, id, found, goesOn);
+                    survey(tenant, id, found, goesOn, shard.redirection() == null ? distant : null);
                 }
             }
         }
         known = found;
-        return found.entrySet().stream().filter(each -> each.getValue().unreadMillis != NOTHING_UNREAD)
-                .map(each -> new Behind(each.getValue().tenant, each.getKey().position, each.getValue().unreadMillis))
+        return found.entrySet().stream().filter(each -> each.getValue().oldestMillis() != NOTHING_UNREAD)
+                .map(each -> new Behind(each.getValue().tenant, each.getKey().position, each.getValue().oldestMillis()))
                 .toList();
     }
 
-    private void survey(Tenant tenant, int shard, Map<Save, Search> found, BooleanSupplier goesOn) {
+    private void survey(Tenant tenant, int shard, Map<Save, Search> found, BooleanSupplier goesOn,
+            @Nullable DistantLags distant) {
         furtherPages = 0;
         long mostRead = EntryMeter.bytes() + MOST_BYTES;
         Keeper keeper = new Keeper(tenant.id(), shard);
@@ -139,11 +159,48 @@ public final class PositionLags {
             }
             found.put(save, search);
         }
+        if (goesOn.getAsBoolean()) {
+            askElsewhere(distant, tenant, shard, saves.stream().map(found::get).toList());
+        }
         if (!resumeAt.containsKey(keeper) && !(window.after.isEmpty() && listing.next.isEmpty())) {
             windows.put(keeper, new Window(listing.next, saves.stream()
-                    .min(Comparator.comparingLong(save -> Objects.requireNonNull(found.get(save)).unreadMillis))
+                    .min(Comparator.comparingLong(save -> Objects.requireNonNull(found.get(save)).oldestMillis()))
                     .map(Save::position).orElse(window.furthest)));
         }
+    }
+
+    /** While a shard is silent, what was last found stands. {@code distant} is null except at the leader. */
+    private static void askElsewhere(@Nullable DistantLags distant, Tenant tenant, int shard, List<Search> searches) {
+        Set<DistantLags.Place> places = searches.stream().flatMap(search -> search.elsewhere.stream())
+                .filter(place -> distant != null && distant.isDistant(place.shard(), shard))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+        Map<DistantLags.Place, Long> found = distant == null ? Map.of() : distant.ask(tenant.name(), places);
+        for (Search search : searches) {
+            search.distantMillis = search.elsewhere.stream().filter(places::contains)
+                    .mapToLong(place -> found.getOrDefault(place, search.distantMillis)).min().orElse(NOTHING_UNREAD);
+        }
+    }
+
+    /** For a node that holds one of the tenant's shards. It tells only when events were appended. */
+    public byte[] answer(int asker, byte[] body) {
+        DistantLags.Question question = DistantLags.Question.decode(body);
+        Tenant tenant = loop.directory.tenant(question.tenant());
+        if (tenant == null || tenant.shards().shards().stream().noneMatch(id -> loop.directory.hosts(id, asker))) {
+            return DistantLags.encode(List.of());
+        }
+        long mostRead = EntryMeter.bytes() + MOST_BYTES;
+        return DistantLags.encode(question.places().stream().takeWhile(_ -> EntryMeter.bytes() < mostRead)
+                .map(place -> firstUnread(tenant, place)).toList());
+    }
+
+    private long firstUnread(Tenant tenant, DistantLags.Place at) {
+        HostedShard shard = at.shard() < loop.directory.shardCount() ? shards.get(at.shard()) : null;
+        if (shard == null || !shard.isAnswering() || !(at.ofAll() || tenant.shards().contains(shard.id))) {
+            return DistantLags.UNKNOWN;
+        }
+        Cursor.Feed feed = new Cursor.Feed(loop.cluster().toString(), at.ofAll() ? null : tenant.name(), null);
+        return read(tenant, history -> firstUnread(history, shard, feed, tenant, at.place(), new Search(tenant.name())),
+                DistantLags.UNKNOWN);
     }
 
     private boolean mayBeRemoved(Search search) {
@@ -189,9 +246,14 @@ public final class PositionLags {
                 ? cursor.feed()
                 : new Cursor.Feed(cursor.feed().cluster(), tenant.name(), stream, cursor.feed().filter());
         long oldest = NOTHING_UNREAD;
+        search.elsewhere.clear();
         for (int slot = 0; slot < Math.min(cursor.width(), ofAll ? loop.directory.shardCount() : own.size()); slot++) {
-            HostedShard read = shards.get(ofAll ? slot : own.get(slot));
-            if (read != null && read.isAnswering() && (feed.tenant() == null || tenant.shards().contains(read.id))) {
+            int id = ofAll ? slot : own.get(slot);
+            HostedShard read = shards.get(id);
+            boolean isOfFeed = feed.tenant() == null || tenant.shards().contains(id);
+            if (isOfFeed && read == null && stream == null && feed.filter().isEmpty()) {
+                search.elsewhere.add(new DistantLags.Place(id, feed.tenant() == null, cursor.place(slot)));
+            } else if (isOfFeed && read != null && read.isAnswering()) {
                 oldest = Math.min(oldest, firstUnread(history, read, feed, tenant, cursor.place(slot), search));
             }
         }

@@ -32,7 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,7 @@ public final class Operations {
     private final Directory directory;
     private final Alarms alarms;
     private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
-    private final Map<String, Handler> forNodes = new ConcurrentHashMap<>();
+    private final Map<String, IntFunction<Handler>> forNodes = new ConcurrentHashMap<>();
     private final Set<String> keyless = ConcurrentHashMap.newKeySet();
     private final Set<String> forAuthority = ConcurrentHashMap.newKeySet();
     private final BooleanSupplier directoryIsCurrent;
@@ -112,8 +112,9 @@ public final class Operations {
 
     /** For a call that a node makes in its own name, by its certificate. No credential reaches it, and it
      * is refused while this node's directory is not current. */
-    public void registerForNodes(String name, Function<byte[], Reply> handler) {
-        forNodes.put(name, (_, call) -> directoryIsCurrent.getAsBoolean() ? handler.apply(call.body()) : NOT_CURRENT);
+    public void registerForNodes(String name, BiFunction<Integer, byte[], Reply> handler) {
+        forNodes.put(name, node -> (_,
+                call) -> directoryIsCurrent.getAsBoolean() ? handler.apply(node, call.body()) : NOT_CURRENT);
     }
 
     /** Serves the connection of a node whose key is in force: its own calls here, and the rest by {@code others}. */
@@ -123,11 +124,11 @@ public final class Operations {
         return new ClientPort.Handler() {
             @Override
             public void handle(Request request, Reservation reservation, Consumer<Reply> reply) {
-                Handler own = nodesHandlerOf(request);
+                IntFunction<Handler> own = nodesHandlerOf(request);
                 if (own == null) {
                     others.handle(request, reservation, reply);
                 } else {
-                    start(own, NOBODY, (Request.Call) request, reservation, reply);
+                    start(own.apply(node), NOBODY, (Request.Call) request, reservation, reply);
                 }
             }
 
@@ -143,7 +144,7 @@ public final class Operations {
         };
     }
 
-    private @Nullable Handler nodesHandlerOf(Request request) {
+    private @Nullable IntFunction<Handler> nodesHandlerOf(Request request) {
         return request instanceof Request.Call call ? forNodes.get(call.operation()) : null;
     }
 

@@ -89,7 +89,7 @@ public final class ProofOperations {
                 .forEach((name, operation) -> operations.registerBlocking(name,
                         operations.onceCurrent((credential, call) -> proofs.authorised(credential, call, operation))));
         operations.registerForAdmins(ErasurePage.OPERATION, operations.onceCurrent(new ErasureListing(engine)));
-        operations.registerForNodes(ProofCalls.ATTEST, proofs::attest);
+        operations.registerForNodes(ProofCalls.ATTEST, (_, body) -> proofs.attest(body));
     }
 
     private Reply authorised(Credential credential, Request.Call call, Operation operation) throws Exception {

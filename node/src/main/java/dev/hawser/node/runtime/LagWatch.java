@@ -2,12 +2,15 @@ package dev.hawser.node.runtime;
 
 import dev.hawser.admin.PositionLag;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.requests.DistantLags;
 import dev.hawser.engine.requests.PositionLags;
 import dev.hawser.protocol.Urgency;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the last survey of the positions on this node's replicas, and begins the next when it is due. */
@@ -19,6 +22,7 @@ public final class LagWatch implements AutoCloseable {
 
     private final Engine engine;
     private final PositionLags positions;
+    private final BiFunction<Integer, byte[], CompletableFuture<byte[]>> call;
     private volatile List<PositionLag> worst = List.of();
     /** An event has waited at least since it was first seen here, whatever time a fast clock gave it. */
     private volatile Map<PositionLags.Behind, Long> firstSeen = Map.of();
@@ -26,7 +30,9 @@ public final class LagWatch implements AutoCloseable {
     private volatile boolean closed;
     private @Nullable Thread surveyor;
 
-    public LagWatch(Engine engine) {
+    /** {@code call} takes a question to another node's {@link DistantLags#CALL}. */
+    public LagWatch(Engine engine, BiFunction<Integer, byte[], CompletableFuture<byte[]>> call) {
+        this.call = call;
         this.engine = engine;
         positions = engine.positionLags();
     }
@@ -47,7 +53,7 @@ public final class LagWatch implements AutoCloseable {
         long began = System.nanoTime();
         try (Slices slices = new Slices(engine, Urgency.UPKEEP, () -> !closed)) {
             Map<PositionLags.Behind, Long> seen = new HashMap<>();
-            positions.survey(slices::mayGoOn)
+            positions.survey(slices::mayGoOn, call)
                     .forEach(behind -> seen.put(behind, firstSeen.getOrDefault(behind, began)));
             firstSeen = seen;
             worst = PositionLag.worst(seen.entrySet().stream().map(each -> new PositionLag(each.getKey().tenant(),

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.hawser.api.Cursor;
 import dev.hawser.api.ErrorCode;
@@ -147,7 +148,7 @@ class ConsumersTest {
         Positions positions = Feeds.of(client).positions("early");
         positions.save("p", Feeds.of(client).end(FeedScope.ofTenant("early")));
         client.append("early", "s", List.of(Events.json("", "1")));
-        LagWatch watch = new LagWatch(cluster.nodes.node(1).engine());
+        LagWatch watch = new LagWatch(cluster.nodes.node(1).engine(), (_, _) -> fail());
         Await.until("it lags", () -> {
             watch.survey(0);
             return watch.worst(true).stream().anyMatch(lag -> lag.seconds() >= 1);
@@ -159,7 +160,7 @@ class ConsumersTest {
     void theBudgetPaysForASurvey() {
         tenant("surveyed", 64);
         Engine engine = cluster.nodes.node(1).engine();
-        LagWatch watch = new LagWatch(engine);
+        LagWatch watch = new LagWatch(engine, (_, _) -> fail());
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         long work = Duration.ofSeconds(1).toNanos();
         long paid = engine.counters().get(Counters.Kind.BACKGROUND_NANOS);

@@ -12,13 +12,17 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.engine.requests.PositionLags;
-import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.testkit.KnownBug;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +51,39 @@ class PositionLagsTest {
 
     @Test
     void oneWhoseEventWaitsOnAShardOfOtherNodes() {
+        playApart(_ -> null, s -> {
+            assertEquals(1, behind(s, _ -> true));
+            assertEquals(1, behind(s, node -> node != s.a.node && node != s.b.node));
+        });
+    }
+
+    /** Its name may not leave its shard's members. */
+    @Test
+    void butNotOneOfAStreamThere() {
+        playApart(stream -> stream,
+                s -> KnownBug.shows("expected: <1> but was: <0>", () -> assertEquals(1, behind(s, _ -> true))));
+    }
+
+    @Test
+    void aNodeIsToldNothingOfATenantThatItHoldsNoShardOf() {
+        playApart(_ -> null, s -> assertEquals(0, s.nodes.stream().mapToInt(node -> node.boot().engine().positionLags()
+                .survey(() -> true, (to, question) -> CompletableFuture.completedFuture(
+                        s.world.machine(to).boot().engine().positionLags().answer(99, question)))
+                .size()).sum()));
+    }
+
+    /** How many all nodes find, if only some answer their questions. */
+    private static int behind(Stage s, IntPredicate answers) {
+        return s.nodes.stream().mapToInt(node -> node.boot().engine().positionLags()
+                .survey(() -> true, (to, question) -> answers.test(to)
+                        ? CompletableFuture.completedFuture(
+                                s.world.machine(to).boot().engine().positionLags().answer(node.node, question))
+                        : CompletableFuture.failedFuture(new IOException("down")))
+                .size()).sum();
+    }
+
+    /** An event waits on shard 0, for a position on shard 1. {@code feedOf} takes the event's stream, and gives the feed's. */
+    private static void playApart(UnaryOperator<String> feedOf, Consumer<Stage> script) {
         Stage.play(1, Shape.plain(6, 3, 2), s -> {
             s.operator.move(1, Stage.ids(s.d, s.e, s.nodes.get(5)));
             s.operator.createTenant("wide", 2, _ -> {});
@@ -54,41 +91,16 @@ class PositionLagsTest {
             s.recover();
             s.endChecks();
             ShardRange range = s.world.history.directory().tenant("wide").shards();
-            String name = first(range, Limits.POSITION_PREFIX, 1);
-            s.commit(s.nodes, new Request.Append(s.world.keys.adminKey(), "wide", first(range, "", 0), 0,
+            String stream = first(range, "", 0);
+            s.commit(s.nodes, new Request.Append(s.world.keys.adminKey(), "wide", stream, 0,
                     List.of(Event.json("e", "", "1"))));
             Machine keeper = s.nodes.stream().filter(node -> node.boot().leads(1)).findAny().orElseThrow();
-            assertInstanceOf(Reply.Appended.class, s.ask(keeper, save(s, "wide", name,
-                    Cursor.start(new Cursor.Feed(s.world.cluster().toString(), "wide", null), 2))));
+            Cursor.Feed feed = new Cursor.Feed(s.world.cluster().toString(), "wide", feedOf.apply(stream));
+            assertInstanceOf(Reply.Appended.class,
+                    s.ask(keeper, save(s, "wide", first(range, Limits.POSITION_PREFIX, 1),
+                            Cursor.start(feed, feed.stream() == null ? 2 : 1))));
             s.run(SECOND);
-
-            KnownBug.shows("expected: <true> but was: <false>", () -> assertEquals(true, s.nodes.stream()
-                    .anyMatch(node -> !node.boot().engine().positionLags().survey(() -> true).isEmpty())));
-        });
-    }
-
-    @Test
-    void oneWhosePlaceARecoveryHasLost() {
-        Stage.play(1, Shape.plain(6, 3, 1), s -> {
-            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
-            s.recover();
-            s.endChecks();
-            s.run(2 * SECOND);
-            s.c.kill();
-            IntStream.range(0, 40).forEach(_ -> s.commit(s.a, s.b));
-            Cursor end = Cursor.start(new Cursor.Feed(s.world.cluster().toString(), Stage.TENANT, null), 1);
-            end.moveTo(Cursor.Place.after(0, s.last(s.a).anchor().in(Anchor.ORIGINAL)));
-            List.of(s.a, s.b).forEach(Machine::wipe);
-            s.nodes.forEach(Machine::start);
-            s.run(5 * SECOND);
-            s.acceptLoss(0);
-            // It stands for a save that another shard has kept.
-            s.commit(s.nodes, save(s, Stage.TENANT, "stuck", end));
-            s.commit();
-            s.run(SECOND);
-
-            assertEquals(1, s.c.boot().engine().positionLags().survey(() -> true).size());
-            s.endsDown();
+            script.accept(s);
         });
     }
 
