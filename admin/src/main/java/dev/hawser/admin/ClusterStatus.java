@@ -7,6 +7,7 @@ import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Placement;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.Configuration;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import java.util.Collections;
@@ -105,22 +106,27 @@ public final class ClusterStatus {
 
     /**
      * Continues a check that began with an earlier look. A member that follows a busy shard by seconds never has what the newest look
-     * saw, so it needs only what the first did. That holds while one leader serves, since a deposed one may have reported too little.
+     * saw, so it needs only what the first did in which the shard served. Before that, a deposed leader may have reported too little.
      */
     public ClusterStatus after(ClusterStatus earlier) {
-        return new ClusterStatus(directory, reports, silent, since,
-                earlier.shards.stream().filter(then -> hasSameLeader(earlier, then)).collect(Collectors
-                        .toMap(ShardStatus::id, then -> then.commit() - earlier.committedSinceFirstLook(then))));
+        return new ClusterStatus(directory, reports, silent, since, earlier.shards.stream()
+                .filter(then -> (then.serving() || earlier.firstCommits.containsKey(then.id()))
+                        && earlier.historiesOf(then).equals(historiesOf(shard(then.id()))))
+                .collect(Collectors.toMap(ShardStatus::id, earlier::firstCommit)));
     }
 
-    private boolean hasSameLeader(ClusterStatus earlier, ShardStatus then) {
-        ShardStatus now = shard(then.id());
-        return then.hasWritableLeader() && now.hasWritableLeader() && now.term() == then.term()
-                && histories(now.leader()).of(now.id()).equals(earlier.histories(then.leader()).of(now.id()));
+    private Set<Id128> historiesOf(ShardStatus shard) {
+        return shard.replicas().keySet().stream().map(node -> histories(node).of(shard.id()))
+                .collect(Collectors.toSet());
     }
 
+    private long firstCommit(ShardStatus shard) {
+        return firstCommits.getOrDefault(shard.id(), shard.commit());
+    }
+
+    /** Without a leader, members are judged by their whole logs. */
     long committedSinceFirstLook(ShardStatus shard) {
-        return Math.max(0, shard.commit() - firstCommits.getOrDefault(shard.id(), shard.commit()));
+        return shard.hasWritableLeader() ? Math.max(0, shard.commit() - firstCommit(shard)) : 0;
     }
 
     @Nullable

@@ -168,13 +168,14 @@ class ClusterDiagnosisTest {
     void membersThatFollowABusyShardBySecondsCountOnceTheyReachTheFirstOfSeveralLooks() {
         ClusterStatus second = lookAtTwoThatTrail(200, 99).after(lookAtTwoThatTrail(100, 1));
         assertEquals(9, second.shardsNeeding(Set.of(2)).size());
+        term++;
         ClusterStatus third = lookAtTwoThatTrail(300, 100).after(second);
         assertEquals(List.of(), third.shardsNeeding(Set.of(2)));
         assertEquals(Verdict.LACKS, Verdict.of(third, third.shard(0), 5));
     }
 
     @Test
-    void anEarlierLookExcusesNothingButTheEntriesOfTheSameLeader() {
+    void anEarlierLookExcusesNothingButLaterEntriesOfTheSameHistory() {
         ClusterStatus first = lookAtTwoThatTrail(100, 100);
         damaged.addAll(Set.of(4, 5));
         assertEquals(9, lookAtTwoThatTrail(200, 100).after(first).shardsNeeding(Set.of(2)).size());
@@ -182,7 +183,16 @@ class ClusterDiagnosisTest {
         restart(RecoveryStatus.UNVERIFIED, 4, 5);
         assertEquals(9, lookAtTwoThatTrail(200, 100).after(first).shardsNeeding(Set.of(2)).size());
         recoveryStatuses.clear();
-        term++;
+        IntStream.rangeClosed(1, 5)
+                .forEach(node -> histories.put(node, new NodeHistories(Map.of(0, new Id128(1, 2)), Set.of(), false)));
+        assertEquals(List.of(0), lookAtTwoThatTrail(200, 100).after(first).shardsNeeding(Set.of(2)));
+    }
+
+    @Test
+    void aLookThatNoMajorityAnsweredSetsNoMark() {
+        blocked.addAll(Set.of(3, 4, 5));
+        ClusterStatus first = lookAtTwoThatTrail(100, 100);
+        blocked.clear();
         assertEquals(9, lookAtTwoThatTrail(200, 100).after(first).shardsNeeding(Set.of(2)).size());
     }
 
