@@ -119,7 +119,7 @@ class StoredRulingsTest {
         Base base = new Base(0, Hash.ZERO, 0, 0, last.end(), last.signedHead(), log.getFirst().first(),
                 Base.Totals.NONE, List.of(), List.of(),
                 new TenantLayout(0, List.of(new PageRef(new ObjectId(0, 0), 0, 1, Hash.ZERO)), List.of(), List.of(), 0,
-                        false, 0, 0, 0),
+                        false, 0, 0, 0, List.of()),
                 rulings);
         return new StoredBase(
                 new ArchiveCertificate(new ArchiveStatement(0, 0, Hash.ZERO, last.end(), base.digest()), List.of()),

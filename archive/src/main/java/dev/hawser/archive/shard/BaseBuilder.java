@@ -53,6 +53,8 @@ public final class BaseBuilder {
     private @Nullable IdSweep sweep;
     /** Null unless this sweep is the one that writes the index anew. */
     private @Nullable EarlierRows earlier;
+    /** Null unless heads are lost. */
+    private final @Nullable HeadsReplay replay;
 
     private BaseBuilder(ShardObjects objects, @Nullable Base previous, StoredVolume volume, Recipe wanted,
             BiPredicate<Seal, Hash> verifies, boolean uploads, VolumeBuffer buffer) {
@@ -68,6 +70,9 @@ public final class BaseBuilder {
         pages = new PageWriter(objects, new ObjectId(volume.attempt(), Math.max(1, volume.objects().size())), uploads,
                 buffer.tables);
         rows = new VolumeRows(objects, previous, recipe.isOfFifthLevel(), verifies, buffer);
+        replay = previous == null || recipe.lostHeads().isEmpty()
+                ? null
+                : new HeadsReplay(objects, previous, recipe.lostHeads(), rows);
         scan = volume.isByTenant()
                 ? new TenantScan(objects, volume, rows, buffer)::step
                 : new LogOrderScan(objects, volume, rows, pages, buffer)::step;
@@ -127,7 +132,8 @@ public final class BaseBuilder {
         scan = null;
         if (previous != null && recipe.blurs(previous.exactThrough(), rows.rulings)) {
             earlier = new EarlierRows(objects, previous, rows);
-            index = TableUpdate.ofAll(INDEX, previous.index(), rows.index(), rows.end.index(), pages, earlier::blurred);
+            index = TableUpdate.ofAll(INDEX, previous.index(), List.of(), rows.index(), rows.end.index(), pages,
+                    earlier::blurred);
             return;
         }
         TenantLayout before = previous == null ? null : previous.layout();
@@ -137,14 +143,17 @@ public final class BaseBuilder {
 
     /** Returns null if it needs another step. */
     private @Nullable TableUpdate beginHeads(List<Table> before) {
-        if (earlier == null && (!recipe.sweeps() || rows.rulings.lastRemoval() <= sweptBefore)) {
+        if (replay != null && !replay.step()) {
+            return null;
+        } else if (earlier == null && replay == null
+                && (!recipe.sweeps() || rows.rulings.lastRemoval() <= sweptBefore)) {
             return update(HEADS, AT_ONCE, before, List.of(), rows.heads());
         } else if (sweep == null) {
-            sweep = new IdSweep(pages.reader(), before, rows.heads(), rows.rulings, sweptBefore);
+            sweep = new IdSweep(pages.reader(), before, recipe.lostHeads(), rows.heads(), rows.rulings, sweptBefore);
         }
         UnaryOperator<Row> clean = sweep::clean;
         return sweep.step()
-                ? TableUpdate.ofAll(HEADS, before, rows.heads(), rows.end.index(), pages,
+                ? TableUpdate.ofAll(HEADS, before, recipe.lostHeads(), rows.heads(), rows.end.index(), pages,
                         earlier == null ? clean : clean.andThen(earlier::blurred)::apply)
                 : null;
     }
@@ -168,7 +177,8 @@ public final class BaseBuilder {
                 : new TenantLayout(previous == null ? 0 : previous.logOrderThrough(),
                         Stream.concat(volume.objects().stream(), pages.written().stream()).toList(), volume.owners(),
                         updated.longMerges(), sweep == null ? sweptBefore : rows.end.index(), recipe.isOfFifthLevel(),
-                        recipe.unmergedThrough(), exactThrough, blurredAt);
+                        recipe.unmergedThrough(), exactThrough, blurredAt,
+                        replay == null ? List.of() : recipe.lostHeads());
         Base base = new Base(objects.shard(), previous == null ? Hash.ZERO : previous.digest(), volume.attempt(),
                 volume.bytes(), rows.end, Objects.requireNonNull(rows.tip), Objects.requireNonNull(rows.control),
                 new Base.Totals(before.volumes() + 1, before.events() + rows.events, before.bytes() + bytes,

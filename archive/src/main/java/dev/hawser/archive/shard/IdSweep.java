@@ -3,6 +3,7 @@ package dev.hawser.archive.shard;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Rulings;
@@ -47,16 +48,18 @@ final class IdSweep {
 
     private final PageReader pages;
     private final List<Table> tables;
+    private final List<ObjectId> lost;
     private final List<Row> added;
     private final List<Covered> removals;
     private int removal;
     private int table;
     private @Nullable Iterator<Row> names;
 
-    /** Of the removals after an index, in these tables of heads and the rows that are added to them. */
-    IdSweep(PageReader pages, List<Table> tables, List<Row> added, Rulings rulings, long after) {
+    /** Of the removals after an index, in these tables of heads but for their lost leaves, and in the rows that are added to them. */
+    IdSweep(PageReader pages, List<Table> tables, List<ObjectId> lost, List<Row> added, Rulings rulings, long after) {
         this.pages = pages;
         this.tables = tables;
+        this.lost = lost;
         this.added = added;
         removals = rulings.all().stream().filter(standing -> standing.index() > after)
                 .flatMap(standing -> standing.ruling() instanceof Removal each
@@ -83,7 +86,7 @@ final class IdSweep {
     }
 
     private void readNames(Covered covered) {
-        Iterator<Row> rest = names == null ? Tables.scan(pages, tables.get(table), covered.from) : names;
+        Iterator<Row> rest = names == null ? Tables.scan(pages, tables.get(table), covered.from, lost) : names;
         names = rest;
         for (int count = 0; count < STEP_NAMES; count++) {
             if (!rest.hasNext() || !covered.add(rest.next())) {

@@ -1,6 +1,7 @@
 package dev.hawser.archive.table;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import java.util.ArrayDeque;
@@ -18,6 +19,7 @@ final class TableScan implements Iterator<Row> {
     private final PageReader pages;
     private final byte[] from;
     private final int batchBytes;
+    private final List<ObjectId> without;
     /** Null at the root. */
     private final @Nullable TableScan above;
     private final ArrayDeque<byte[]> fetched = new ArrayDeque<>();
@@ -25,14 +27,16 @@ final class TableScan implements Iterator<Row> {
 
     /** Of the leaves. */
     TableScan(PageReader pages, Table table, byte[] from) {
-        this(pages, table, from, 0);
+        this(pages, table, from, 0, List.of());
     }
 
-    private TableScan(PageReader pages, Table table, byte[] from, int height) {
+    /** It passes over the pages that lie in some objects. */
+    TableScan(PageReader pages, Table table, byte[] from, int height, List<ObjectId> without) {
+        this.without = without;
         this.pages = pages;
         this.from = from;
         batchBytes = height == 0 ? LEAF_BATCH_BYTES : BRANCH_BATCH_BYTES;
-        above = height == table.height() ? null : new TableScan(pages, table, from, height + 1);
+        above = height == table.height() ? null : new TableScan(pages, table, from, height + 1, List.of());
         if (above == null) {
             fetched.add(pages.bytes(table.root()));
         }
@@ -42,8 +46,12 @@ final class TableScan implements Iterator<Row> {
     public boolean hasNext() {
         if (!rows.hasNext() && fetched.isEmpty() && above != null) {
             List<PageRef> batch = new ArrayList<>();
-            for (int bytes = 0; bytes < batchBytes && above.hasNext(); bytes += batch.getLast().length()) {
-                batch.add(above.next().page());
+            for (int bytes = 0; bytes < batchBytes && above.hasNext();) {
+                PageRef page = above.next().page();
+                if (!without.contains(page.object())) {
+                    batch.add(page);
+                    bytes += page.length();
+                }
             }
             fetched.addAll(pages.bytes(batch));
         }

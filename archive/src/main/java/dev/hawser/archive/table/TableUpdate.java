@@ -3,6 +3,7 @@ package dev.hawser.archive.table;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.PageWriter;
 import dev.hawser.protocol.archive.LongMerge;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.Table;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -33,6 +34,7 @@ public final class TableUpdate {
     private final List<Table> tables;
     private final List<LongMerge> longMerges;
     private int unmerged;
+    private List<ObjectId> without = List.of();
     private @Nullable Supplier<Writing> first;
     private @Nullable Writing writing;
     private long oldestInput;
@@ -53,10 +55,12 @@ public final class TableUpdate {
         }
     }
 
-    /** One that merges all the tables, however large, and passes each row through {@code change}. */
-    public static TableUpdate ofAll(TableKind kind, List<Table> tables, List<Row> rows, long lastIndex, PageWriter out,
+    /** One that merges all the tables, however large, and passes each row through {@code change}. It reads no leaf in {@code without}. */
+    public static TableUpdate ofAll(TableKind kind, List<Table> tables, List<ObjectId> without, List<Row> rows,
+            long lastIndex, PageWriter out,
             UnaryOperator<Row> change) {
         TableUpdate update = new TableUpdate(kind, new Pace(Long.MAX_VALUE, false), tables, List.of(), out, change);
+        update.without = without;
         if (!rows.isEmpty() || !tables.isEmpty()) {
             update.first = () -> update.new Writing(update.from(0), rows, lastIndex, Long.MAX_VALUE);
         }
@@ -140,7 +144,7 @@ public final class TableUpdate {
             this.pauseAtRows = pauseAtRows;
             oldestInput = inputs().isEmpty() ? 0 : inputs().getFirst().lastIndex();
             List<Iterator<Row>> sources = new ArrayList<>();
-            inputs().forEach(table -> sources.add(new TableScan(pages, table, begun.nextKey())));
+            inputs().forEach(table -> sources.add(Tables.scan(pages, table, begun.nextKey(), without)));
             sources.add(rows.iterator());
             merge = new Merge(sources, kind.combine());
             writer = new TableWriter(kind, out, rows.size() + inputs().stream().mapToLong(Table::rows).sum());

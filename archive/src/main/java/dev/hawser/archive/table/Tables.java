@@ -1,6 +1,7 @@
 package dev.hawser.archive.table;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.Table;
 import java.util.ArrayList;
@@ -9,8 +10,12 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +56,27 @@ public final class Tables {
     /** All rows from a key on, without the cache. */
     public static Iterator<Row> scan(PageReader pages, Table table, byte[] from) {
         return new TableScan(pages, table, from);
+    }
+
+    /** The same without the leaves that lie in some objects. */
+    public static Iterator<Row> scan(PageReader pages, Table table, byte[] from, List<ObjectId> without) {
+        return new TableScan(pages, table, from, 0, without);
+    }
+
+    /** Tells whether a key belongs in one of those leaves, without reading them. */
+    public static Predicate<byte[]> keysIn(PageReader pages, Table table, List<ObjectId> objects) {
+        // Under the last key of each run of leaves that are all in them, or all not.
+        NavigableMap<byte[], Boolean> runs = new TreeMap<>(Arrays::compareUnsigned);
+        if (table.height() > 0) {
+            new TableScan(pages, table, new byte[0], 1, List.of()).forEachRemaining(leaf -> {
+                boolean isIn = objects.contains(leaf.page().object());
+                if (!runs.isEmpty() && runs.lastEntry().getValue() == isIn) {
+                    runs.pollLastEntry();
+                }
+                runs.put(leaf.key(), isIn);
+            });
+        }
+        return key -> Optional.ofNullable(runs.ceilingEntry(key)).map(Map.Entry::getValue).orElse(false);
     }
 
     /** The rows of each range, in order. */

@@ -7,6 +7,7 @@ import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.consensus.RaftLog;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
@@ -222,10 +223,11 @@ public final class Archiver {
         }
         if (newest != null && (!isPublished(backlog, newest) || backlog.readsAgain)) {
             boolean forFlush = backlog.readsAgain;
+            boolean mayReplace = loop.directory.level() >= Build.FIFTH_LEVEL;
             run(lanes.smallCuts, shard, backlog, () -> {
                 Base base = objects.base(newest.statement().base());
                 if (forFlush) {
-                    base.kept().forEach(objects::page);
+                    backlog.lostHeads.check(objects, base, mayReplace);
                 }
                 publisher.publish(newest);
                 return base;
@@ -252,7 +254,7 @@ public final class Archiver {
         long smallBytes = Lanes.smallVolumeBytes(loop.settings);
         // More may have come since the last look. A sweep reads all the heads.
         boolean small = !backlog.flushes.isEmpty() && backlog.look.size().bytes() < smallBytes / 4
-                && backlog.sweepsFrom() == Long.MAX_VALUE;
+                && backlog.sweepsFrom() == Long.MAX_VALUE && !backlog.hasLostHeads();
         Lane lane = small ? lanes.smallCuts : lanes.cuts;
         if (!queue.admits(shard.id, lane, isBehind(backlog))) {
             return;
@@ -266,7 +268,7 @@ public final class Archiver {
                     new VolumeCutter(loop, lane.newPause(), small ? new VolumeBuffer() : buffer, proofs, objects,
                             newest, control,
                             small ? smallBytes : volumeBytes(), backlog.nameIsSpoilt, backlog.sweepsFrom(),
-                            backlog.damagedTables));
+                            backlog.damagedTables, backlog.lostHeads));
         } else {
             shard.replica.mark(backlog.dueThrough);
             takeTurnAfterNextEntry(shard);
@@ -294,6 +296,9 @@ public final class Archiver {
             } catch (StoreException failure) {
                 if (failure.kind() == StoreException.Kind.WRONG) {
                     loop.post(() -> backlog.nameIsSpoilt = true);
+                }
+                if (failure.isDamage()) {
+                    loop.post(() -> backlog.readsAgain = true);
                 }
                 throw failure;
             }
@@ -387,7 +392,7 @@ public final class Archiver {
                 && (newest.statement().generation() < loop.directory.settledGeneration(shard.id)
                         || newest.seals().stream().anyMatch(proofs::isRetired));
         // Nor can it tell that a recovery gave up what the store has, until there is a volume of the log that went on.
-        boolean stale = retired || backlog.overtakenAt == through(newest)
+        boolean stale = retired || backlog.hasLostHeads() || backlog.overtakenAt == through(newest)
                 || !shard.replica.log().committedHistory()
                         .equals(backlog.published == null ? RecoveryRecord.NONE : backlog.published.history());
         // Without the mark that follows them, a restore would count the age of the last events from the start again.

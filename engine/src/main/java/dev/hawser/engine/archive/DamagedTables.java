@@ -19,8 +19,14 @@ final class DamagedTables {
     private int cuts;
     private long failedAt;
     private int failures;
+    private boolean isSweeping;
 
-    long unmergedThrough() {
+    /** Each sweep tries them again too, since it may be the one that has to write the index anew. */
+    long unmergedThrough(boolean sweeps) {
+        if (sweeps && !isSweeping) {
+            isSweeping = true;
+            unmergedThrough = 0;
+        }
         return unmergedThrough;
     }
 
@@ -36,6 +42,7 @@ final class DamagedTables {
 
     void cutSucceeded() {
         failures = 0;
+        isSweeping = false;
         cuts = unmergedThrough == 0 ? 0 : cuts + 1;
         unmergedThrough = cuts == CUTS ? 0 : unmergedThrough;
     }

@@ -27,8 +27,8 @@ record Guess(boolean byTenant, Recipe recipe) {
         LongStream.concat(LongStream.of(0),
                 previous == null ? LongStream.empty() : previous.index().stream().mapToLong(Table::lastIndex))
                 .forEach(unmerged -> {
-                    guesses.add(new Guess(true, new Recipe(false, true, unmerged)));
-                    guesses.add(new Guess(true, new Recipe(true, true, unmerged)));
+                    guesses.add(new Guess(true, new Recipe(false, true, unmerged, List.of())));
+                    guesses.add(new Guess(true, new Recipe(true, true, unmerged, List.of())));
                 });
         return guesses;
     }

@@ -62,6 +62,7 @@ final class Unarchived {
 
     final List<Flush> flushes = new ArrayList<>();
     final DamagedTables damagedTables = new DamagedTables();
+    final LostHeads lostHeads = new LostHeads();
     Look look = Look.withNoEvent(-1, 0);
     /** When that look last covered all that was committed. */
     long lookedAt;
@@ -72,7 +73,7 @@ final class Unarchived {
     /** The base of the newest certificate that has been read back from the store. */
     @Nullable
     Base published;
-    /** Whether a flush has come since then. */
+    /** Whether a flush has come since then, or a cut has met damage. */
     boolean readsAgain;
     /** Whether this leader has asked the store for certificates that its log lacks. */
     boolean hasListed;
@@ -93,6 +94,11 @@ final class Unarchived {
     /** When this leader first saw that a volume will be needed; null while none will. */
     @Nullable
     Long waitingSince;
+
+    /** Whether no restore can start from the published base, until the next has replaced some of its heads. */
+    boolean hasLostHeads() {
+        return !lostHeads.in(published).isEmpty();
+    }
 
     /** Whether something other than a lack of time keeps it from being archived. */
     boolean isStuck() {

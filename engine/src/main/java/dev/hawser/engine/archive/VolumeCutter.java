@@ -38,6 +38,7 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
     private final boolean nameIsSpoilt;
     private final long sweepsFrom;
     private final DamagedTables damaged;
+    private final LostHeads lostHeads;
     private long next;
     private @Nullable Base previous;
     private @Nullable Volume volume;
@@ -50,7 +51,8 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
      */
     VolumeCutter(Loop loop, Runnable pause, VolumeBuffer buffer, Proofs proofs, ShardObjects objects,
             @Nullable ArchiveCertificate newest, long committed, long mostBytes, boolean nameIsSpoilt,
-            long sweepsFrom, DamagedTables damaged) {
+            long sweepsFrom, DamagedTables damaged, LostHeads lostHeads) {
+        this.lostHeads = lostHeads;
         this.damaged = damaged;
         this.loop = loop;
         this.pause = pause;
@@ -96,6 +98,9 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
                 if (Recipe.of(base).unmergedThrough() > 0) {
                     loop.post(() -> loop.alarm(DamagedTables.ALARM));
                 }
+                if (!Recipe.of(base).lostHeads().isEmpty()) {
+                    loop.post(() -> loop.alarm(LostHeads.ALARM));
+                }
             }
             return base;
         } catch (StoreException failure) {
@@ -108,8 +113,9 @@ final class VolumeCutter implements Supplier<@Nullable Base> {
 
     private void uploadSome(Volume full) {
         boolean byTenant = full instanceof TenantVolume;
-        Recipe recipe = new Recipe(byTenant && next > sweepsFrom, level >= Build.FIFTH_LEVEL, damaged.unmergedThrough())
-                .after(previous);
+        boolean sweeps = byTenant && next > sweepsFrom;
+        Recipe recipe = new Recipe(sweeps, level >= Build.FIFTH_LEVEL, damaged.unmergedThrough(sweeps),
+                lostHeads.in(previous)).after(previous);
         if (attempt == null) {
             // The cluster that has taken this one's place may have purged these events.
             new StoreGate(new Catalog(objects.store(), loop.directory.eras().term()), loop.directory, proofs, _ -> {})

@@ -18,11 +18,13 @@ import dev.hawser.api.Request;
 import dev.hawser.api.StreamAppend;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.engine.archive.Archiver;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -105,6 +107,27 @@ class ColdStreamsTest {
                 WipesTest.wipe(s, WipesTest.flush(s, Archiver.Depth.SWEEP).sweptThrough(), s.nodes);
             }
             assertTrue(members(s).stream().noneMatch(hasCached));
+        });
+    }
+
+    /** No node has them, and after a purge nothing gives their bytes. */
+    @Test
+    void theirLostHeadsAreMadeAgainFromTheEvents() {
+        playCold((s, _) -> {
+            new Removing(s).erase(MARKED);
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            Base damaged = WipesTest.flush(s, Archiver.Depth.VOLUME);
+            s.run(5 * SECOND);
+            Archiving.objects(s)
+                    .remove(WipesTest.objects(s).name(damaged.heads().getFirst().leaves().getFirst().object()));
+
+            CompletableFuture<Void> flushed = s.leader(members(s)).boot().engine().archiveFlush(0);
+            s.within(30 * SECOND, "the flush ends", flushed::isDone);
+            flushed.join();
+            assertTrue(s.report(s.leader(members(s))).alarms().toString().contains("made again from the events"));
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            Stage.assertRefused(s.ask(s.leader(members(s)), append(s, MARKED, 1, "e2")), ErrorCode.ERASED);
+            assertEquals(2, commit(s, append(s, "invoice-9", 1, "e2")).version());
         });
     }
 

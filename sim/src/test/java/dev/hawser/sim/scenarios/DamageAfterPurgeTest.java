@@ -85,7 +85,6 @@ class DamageAfterPurgeTest {
             assertTrue(String.valueOf(trouble).contains("its index still has the times"), trouble);
 
             s.world.archive.heal();
-            IntStream.range(0, 8).forEach(_ -> archiveOneMore(s));
             assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
             assertEquals(0, flush(s, Archiver.Depth.VOLUME).exactThrough());
             assertFalse(Archiving.objects(s).containsKey(table));
