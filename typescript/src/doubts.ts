@@ -69,15 +69,16 @@ export class Doubts {
     const send = async (expectedVersion?: number) => {
       this.succeeded(key, await this.#gatherer.send(target.tenant, { stream: target.stream, events, expectedVersion }));
     };
+    if (after && (await this.#isLost(target, after))) return;
     try {
       await send(after?.version);
     } catch (error) {
       if (!after || !(error instanceof VersionConflictError)) throw error;
-      if ((error.currentVersion ?? Infinity) >= after.version && !(await this.#isLost(target, after))) await send();
+      if ((error.currentVersion ?? Infinity) >= after.version) await send();
     }
   }
 
-  /** For a stream that others have written to as well. A credential that only writes cannot tell. */
+  /** Others may have filled the stream again. A credential that only writes cannot tell, and goes by its version alone. */
   async #isLost({ tenant, stream }: Target, { token }: Appended): Promise<boolean> {
     const path = `${streamPath(tenant, stream)}/events${query({ token, limit: 1, direction: 'backward' })}`;
     try {

@@ -329,12 +329,14 @@ test('an idle worker ends without an error though it cannot leave', async (t) =>
 
 test('an unknown append is not sent past the loss of those before it', async (t) => {
   const conflict = (version) => refuses(409, 'version_conflict', { current_version: version });
+  const kept = ({ reply }) => reply(200, { events: [] });
+  const mayNotRead = refuses(403, 'forbidden');
   const cases = [
-    [[saves], 'b@4 a'],
-    [[conflict(2)], 'b@4 a'],
-    [[conflict(7), refuses(410, 'lost_in_restore')], 'b@4 token a'],
-    [[conflict(7), ({ reply }) => reply(200, { events: [] })], 'b@4 token b a'],
-    [[conflict(7), refuses(403, 'forbidden')], 'b@4 token b a'],
+    [[kept, saves], 'token b@4 a'],
+    [[refuses(410, 'lost_in_restore')], 'token a'],
+    [[kept, conflict(7)], 'token b@4 b a'],
+    [[mayNotRead, conflict(2)], 'token b@4 a'],
+    [[mayNotRead, conflict(7)], 'token b@4 b a'],
   ];
   for (const [steps, expected] of cases) {
     const { node, tenant } = await scripted(t, [saves, unclear['a 504'], refuses(503, 'disk_full'), ...steps, saves]);

@@ -1,6 +1,5 @@
 package dev.hawser.client;
 
-import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
@@ -231,14 +230,12 @@ public final class HawserClient implements AutoCloseable {
     public CompletableFuture<Reply.FeedPage> feedAsync(@Nullable String tenant, @Nullable String stream, int shard,
             long after, int limit, Duration wait) {
         int waitMillis = (int) Math.min(wait.toMillis(), Integer.MAX_VALUE);
-        Anchor seen = pageEnds.at(new PageEnds.End(tenant, stream, shard, after));
-        return ask(new Request.Feed(key, tenant, stream, shard, after, limit, waitMillis, seen), Reply.FeedPage.class,
-                page -> {
-                    pageEnds.note(new PageEnds.End(tenant, stream, shard, page.through()),
-                            page.anchorAt(page.through()));
-                    return page.part(place -> !page.events().get(place).stream().startsWith(Limits.RESERVED_PREFIX), 0,
-                            page.through(), page.more());
-                });
+        PageEnds.End from = new PageEnds.End(tenant, stream, shard, after);
+        return ask(new Request.Feed(key, tenant, stream, shard, after, limit, waitMillis, pageEnds.at(from)),
+                Reply.FeedPage.class,
+                reply -> pageEnds.note(from, reply),
+                page -> page.part(place -> !page.events().get(place).stream().startsWith(Limits.RESERVED_PREFIX), 0,
+                        page.through(), page.more()));
     }
 
     /**
@@ -346,8 +343,14 @@ public final class HawserClient implements AutoCloseable {
     }
 
     private <R extends Reply, T> CompletableFuture<T> ask(Request request, Class<R> type, Function<R, T> value) {
+        return ask(request, type, reply -> {}, value);
+    }
+
+    private <R extends Reply, T> CompletableFuture<T> ask(Request request, Class<R> type, Consumer<Reply> first,
+            Function<R, T> value) {
         CompletableFuture<T> result = scheduler.newFuture();
         send(request, reply -> {
+            first.accept(reply);
             if (reply instanceof Reply.Failure failure) {
                 result.completeExceptionally(HawserException.of(failure));
             } else {

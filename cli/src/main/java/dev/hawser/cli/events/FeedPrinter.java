@@ -49,6 +49,7 @@ final class FeedPrinter {
     private int singlesLeft = SINGLE_EVENTS;
     private long left;
     private boolean troubled;
+    private @Nullable String followed;
     /** As JSON, those that it has told of. */
     private final Set<String> gaps = new LinkedHashSet<>();
     /** Held from printing events until the position knows of them, so that a stop comes before or after both. */
@@ -161,6 +162,17 @@ final class FeedPrinter {
             position.delivered(batch.cursor());
         }
         left -= end - first;
+        followed = batch.cursor();
+    }
+
+    long left() {
+        return left;
+    }
+
+    /** The cursor after the last batch that {@link #follow} had, if any. */
+    @Nullable
+    String followed() {
+        return followed;
     }
 
     /** Prints a worker's share, a line for each event, until {@code finished} says so. That is told whether the worker is idle, and asked once a beat if not. */

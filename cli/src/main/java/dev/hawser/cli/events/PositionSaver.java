@@ -119,8 +119,11 @@ final class PositionSaver implements Bookmark {
         }
     }
 
-    private static RuntimeException explain(HawserException refusal) {
-        if (refusal instanceof VersionConflictException conflict) {
+    private RuntimeException explain(HawserException refusal) {
+        if (refusal instanceof VersionConflictException conflict && conflict.currentVersion() < version) {
+            return HawserException.of(Reply.Failure.of(ErrorCode.LOST_IN_RESTORE,
+                    "a restore or a recovery lost the position's last saves"));
+        } else if (refusal instanceof VersionConflictException conflict) {
             return HawserException.of(new Reply.Failure(ErrorCode.VERSION_CONFLICT,
                     "another reader has saved this position since this one began, so this one stops and leaves it there",
                     0, conflict.currentVersion()));

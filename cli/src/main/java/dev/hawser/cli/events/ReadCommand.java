@@ -1,5 +1,6 @@
 package dev.hawser.cli.events;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
@@ -8,6 +9,7 @@ import dev.hawser.api.StoredEvent;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.HawserCommand;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.HawserException;
 import dev.hawser.client.ReadOptions;
 import dev.hawser.client.VersionConflictException;
 import dev.hawser.client.feed.FeedScope;
@@ -152,7 +154,10 @@ public final class ReadCommand extends HawserCommand {
         try (HawserClient client = connect(Duration.ofSeconds(requireRange("--timeout", timeout, 1, 86_400)));
                 EventPrinter printer = new EventPrinter(terminal(), format(), stream == null)) {
             if (asFeed) {
-                readFeed(client.atNode(node), scope, printer);
+                while (!readFeed(client.atNode(node), scope, printer)) {
+                    terminal().note(
+                            "hawser: a restore or a recovery has lost this reader's place; going on from the cut");
+                }
             } else {
                 readStream(client.atNode(node), Objects.requireNonNull(stream), printer);
             }
@@ -168,7 +173,8 @@ public final class ReadCommand extends HawserCommand {
         }
     }
 
-    private void readFeed(HawserClient client, FeedScope scope, EventPrinter printer) throws IOException {
+    /** Returns false if it is to begin again, past a loss. */
+    private boolean readFeed(HawserClient client, FeedScope scope, EventPrinter printer) throws IOException {
         Feeds feeds = Feeds.of(client);
         PositionSaver saver = position == null ? null : new PositionSaver(feeds.positions(tenant), position);
         String start = saver == null ? cursor : saver.cursor();
@@ -193,11 +199,10 @@ public final class ReadCommand extends HawserCommand {
             } else if (saved == null && acceptLoss && isEnd(where)) {
                 beginAtEnd(feeds.positions(tenant), group, scope);
             }
-            work(feeds,
+            return work(feeds,
                     new Group(tenant, group, scope, isEnd(where), (int) Math.min(limit, Limits.PAGE_EVENTS),
                             Duration.ofSeconds(patience)),
                     printer);
-            return;
         }
         if (acceptLoss && start != null) {
             start = feeds.acceptLoss(scope, start);
@@ -206,10 +211,22 @@ public final class ReadCommand extends HawserCommand {
             }
         }
         FeedPrinter feed = new FeedPrinter(terminal(), feeds, scope, printer, limit, saver);
-        if (follow) {
-            feed.follow(start, from());
-        } else {
-            feed.printExisting(start);
+        String first = start;
+        return ends(feed, follow ? () -> feed.follow(first, from()) : () -> feed.printExisting(first));
+    }
+
+    /** A lost token stays lost. */
+    private boolean ends(FeedPrinter feed, Runnable printing) {
+        try {
+            printing.run();
+            return true;
+        } catch (HawserException refusal) {
+            if (!follow || !acceptLoss || token != null || refusal.code() != ErrorCode.LOST_IN_RESTORE) {
+                throw refusal;
+            }
+            limit = feed.left();
+            cursor = cursor == null || feed.followed() == null ? cursor : feed.followed();
+            return limit == 0;
         }
     }
 
@@ -225,17 +242,18 @@ public final class ReadCommand extends HawserCommand {
     }
 
     /** Without {@code --follow} it ends when the group has saved what was there, be it by taking over. */
-    private void work(Feeds feeds, Group shared, EventPrinter printer) throws IOException {
+    private boolean work(Feeds feeds, Group shared, EventPrinter printer) throws IOException {
         FeedEnd end = follow ? null : new FeedEnd(feeds, shared.scope());
         Worker worker = feeds.join(shared);
-        new FeedPrinter(terminal(), feeds, shared.scope(), printer, limit, new WorkerBookmark(worker))
-                .work(worker, Duration.ofMillis(follow ? 1000 : 50), idle -> {
-                    if (end == null || (!idle && end.ifKnown() == null) || !worker.save()) {
-                        return false;
-                    }
-                    return !feeds.isShortOf(shared.scope(), feeds.positions(tenant).load(shared.name()).cursor(),
-                            end.await());
-                });
+        FeedPrinter feed = new FeedPrinter(terminal(), feeds, shared.scope(), printer, limit,
+                new WorkerBookmark(worker));
+        return ends(feed, () -> feed.work(worker, Duration.ofMillis(follow ? 1000 : 50), idle -> {
+            if (end == null || (!idle && end.ifKnown() == null) || !worker.save()) {
+                return false;
+            }
+            return !feeds.isShortOf(shared.scope(), feeds.positions(tenant).load(shared.name()).cursor(),
+                    end.await());
+        }));
     }
 
     static boolean isEnd(String start) {

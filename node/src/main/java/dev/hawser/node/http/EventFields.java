@@ -40,11 +40,20 @@ final class EventFields {
             case "data" -> json = body.rawValue();
             case "metadata" -> metadata = body.isNull() ? metadata : body.rawObject(field);
             case "occurred_at" -> occurredAt = body.isNull() ? null : time(body, field);
-            case "data_text" -> dataText = body.string(field);
+            case "data_text" -> dataText = text(body, field);
             case "data_spacing" -> dataSpacing = body.string(field);
-            case "metadata_text" -> metadataText = body.string(field);
+            case "metadata_text" -> metadataText = text(body, field);
             default -> binary = body.isNull() ? null : base64(body, body.string(field));
         }
+    }
+
+    /** UTF-8 would have a question mark for half of a surrogate pair. */
+    private static String text(BodyReader body, String field) throws IOException {
+        String text = body.string(field);
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw body.refuse(field + " is not valid Unicode; escape half of a surrogate pair within its JSON too");
+        }
+        return text;
     }
 
     Event toEvent(BodyReader body) {

@@ -117,6 +117,13 @@ class ImportAndListTest {
     }
 
     @Test
+    void halfOfASurrogatePairInAnExactTextIsRefused() {
+        assertEquals("400 bad_request",
+                cluster.post(1, cluster.tenant("halves", 1), "/v1/tenants/halves/streams/s/events",
+                        "{\"events\": [{\"data_text\": \"\\\"cut \\ud83d\\\"\"}]}").problem());
+    }
+
+    @Test
     void importedStreamsShareNoEntrySinceEarlierVerifiersRefuseThose() {
         String key = cluster.tenant("audited", 1);
         assertEquals(200, cluster.post(1, key, "/v1/import", lines("audited", 0, 3)).status());
