@@ -2,6 +2,7 @@ package dev.hawser.engine.archive;
 
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.shard.ReadBack;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
@@ -17,6 +18,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.DamagedException;
 import java.util.HashMap;
 import java.util.Map;
@@ -96,8 +98,7 @@ final class LastReadings implements ArchiveEvidence {
         ArchiveCertificate own = inLog != null && inLog.through() <= through ? inLog : null;
         long known = own == null ? loop.store.trims().trimmed(shard.id) : own.through();
         return isRead(shard, through, new Question(Urgency.MOVE, Outcome.UNARCHIVED, last -> inForceAfter(shard, known)
-                .filter(each -> covers(each, last)
-                        && set.histories.objects(shard.id).base(each.statement().base()).history().id().equals(history))
+                .filter(each -> covers(each, last) && isOf(history, each.statement()))
                 .findFirst().orElse(own != null && covers(own, last) ? own : null), () -> {}));
     }
 
@@ -111,6 +112,18 @@ final class LastReadings implements ArchiveEvidence {
             return reading == null || !reading.isRead ? through : Math.min(through, reading.covered);
         }
         return Objects.requireNonNull(readings.get(shard)).restNanos > 0 ? Long.valueOf(0) : null;
+    }
+
+    /** A purge that drops a lost history leaves its certificates. Off the loop. */
+    private boolean isOf(Id128 history, ArchiveStatement certified) {
+        try {
+            return set.histories.objects(certified.shard()).base(certified.base()).history().id().equals(history);
+        } catch (StoreException failure) {
+            if (failure.kind() == StoreException.Kind.MISSING && !history.equals(Id128.ZERO)) {
+                return false;
+            }
+            throw failure;
+        }
     }
 
     /** The newest first, since that also proves what purges have taken. Off the loop. */

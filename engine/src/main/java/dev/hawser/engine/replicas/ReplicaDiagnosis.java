@@ -37,7 +37,9 @@ public final class ReplicaDiagnosis {
         if (!replica.isSuperseded() && !replica.reachesMajority()) {
             return name + " has no majority here: cannot reach " + missing;
         }
-        if (!missing.isEmpty() && !outdated && recoveryStatus != RecoveryStatus.RECOVERED) {
+        if (!missing.isEmpty() && !outdated && recoveryStatus != RecoveryStatus.RECOVERED
+                && !(recoveryStatus == RecoveryStatus.VOUCHED
+                        && (archive.awaitsStore(replica) || archive.awaitsOrders(replica)))) {
             return name + " waits for " + missing + ", because members that restarted cannot tell whether their "
                     + "disks are current. Start it; or, if no disk was restored from a copy, run `hawser node vouch N`"
                     + " for each running member. `hawser status` says if `hawser node lost` would do";

@@ -84,6 +84,10 @@ class PutBackTest {
             s.nodes.forEach(node -> s.operator.vouch(node.boot()));
             assertWaits(s, 0);
             assertTrue(s.report(s.a).replicas().stream().allMatch(NodeReport.ReplicaReport::awaitsArchive));
+            s.b.kill();
+            s.run(2 * SECOND);
+            assertTrue(s.report(s.a).replicas().getLast().trouble().contains("waits for the archive's store"));
+            s.b.start();
             s.world.archive.heal();
             s.until("the store shows the loss", () -> Archiving.members(s).stream()
                     .allMatch(node -> s.report(node).replicas().getLast().outdated()));
@@ -266,6 +270,39 @@ class PutBackTest {
             s.a.start();
             s.until("it has set something aside", () -> !s.a.setAside.isEmpty());
             assertEquals(2, s.a.setAside.size());
+        });
+    }
+
+    /** A purge with {@code --drop-lost-history} leaves its certificates. */
+    @Test
+    void aDroppedHistoryKeepsNoFormerMemberFromGoing() {
+        Archiving.playArchived((s, archivist) -> {
+            Runnable putBack = copy(s, true);
+            Set<String> copied = Set.copyOf(Archiving.objects(s).keySet());
+            for (int term = 0; term < 6; term++) {
+                Archiving.restart(s, List.of(s.leader(Archiving.members(s))));
+            }
+            Archiving.archive(s, archivist, 100);
+            s.moveAndWait(s.a, s.b, s.d);
+            Archiving.archive(s, archivist, 1);
+            putBack.run();
+            s.endsDown();
+            Archiving.objects(s).keySet().removeIf(name -> !copied.contains(name) && name.startsWith("shards/0/"));
+            s.run(5 * SECOND);
+            s.world.history.acceptLoss(Shards.DIRECTORY, s.a.boot().engine().directory().version());
+            Catalog catalog = new Catalog(s.world.archive, 0);
+            for (int shard : List.of(Shards.DIRECTORY, 0)) {
+                Salvager salvager = new Salvager(s.world, s.operator, true, List.of());
+                assertNotNull(salvager.recover(shard, salvager.inReach(), List.of(),
+                        record -> catalog.put(record, s.world.dice), _ -> true));
+                s.run(5 * SECOND);
+            }
+            s.world.history.follow(s.a.boot().engine().directory());
+            s.commit(s.a, s.b, s.c);
+            s.operator.move(0, Stage.ids(s.a, s.b, s.d));
+            s.until("C has left", () -> s.replica(s.c) == null);
+            var _ = s.leader(List.of(s.a, s.b, s.d)).boot().engine().archiveFlush(0);
+            s.until("C deletes its copy", () -> s.report(s.c).formerReplicas().isEmpty());
         });
     }
 
