@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a recovery must learn from the archive and leave in it, and how much of that {@code --without-archive} waives. */
 final class ArchiveDuties {
-    private static final int SEARCHES_AT_ONCE = 4;
+    private static final int SEARCHES_AT_ONCE = 16;
 
     private final Supplier<Admin> admin;
     private final Supplier<ClusterStatus> status;
@@ -148,27 +149,28 @@ final class ArchiveDuties {
         return KeptProtections.handOver(admin.get(), status.get(), later.protections(), terminal);
     }
 
-    /** By shard, for each plan. {@code ends} are the archive's, which only an earlier release is judged by. */
-    Map<Integer, KeptErasures> erasures(List<RecoveryPlan> plans, Map<Integer, Long> ends) {
+    /** By shard, for each plan. The archive's {@link #ends} leave out what its {@link #recoveries} gave up. */
+    Map<Integer, KeptErasures> erasures(List<RecoveryPlan> plans, Map<Integer, Long> ends, Set<Integer> recovered) {
         if (isSkipped() && place() != null && plans.stream().anyMatch(plan -> plan.shard() != Shards.DIRECTORY)) {
             terminal.note(
                     "hawser: the store does not answer, so erasures from after these copies are lost. Repeat them.");
         }
         return plans.stream()
                 .gather(Gatherers.mapConcurrent(SEARCHES_AT_ONCE,
-                        plan -> erasures(plan, ends.getOrDefault(plan.shard(), 0L))))
+                        plan -> erasures(plan, ends.getOrDefault(plan.shard(), 0L) > plan.chosen().commit(),
+                                recovered.contains(plan.shard()))))
                 .collect(Collectors.toMap(kept -> kept.plan().shard(), kept -> kept));
     }
 
-    private KeptErasures erasures(RecoveryPlan plan, long archivedEnd) {
+    private KeptErasures erasures(RecoveryPlan plan, boolean isAhead, boolean wasRecovered) {
         KeptErasures none = new KeptErasures(plan, List.of());
-        if (plan.shard() == Shards.DIRECTORY || place() == null || storeIsSilent) {
+        if (plan.shard() == Shards.DIRECTORY || place() == null || storeIsSilent || !(isAhead || wasRecovered)) {
             return none;
         }
         try {
             if (!hasEarlierRelease()) {
                 return KeptErasures.find(admin.get(), status.get(), plan);
-            } else if (archivedEnd > plan.chosen().commit() && status.get().level() >= Build.FOURTH_LEVEL) {
+            } else if (isAhead && status.get().level() >= Build.FOURTH_LEVEL) {
                 throw CliException.failed("some nodes run an earlier release, which cannot keep the later erasures of "
                         + Names.shards(List.of(plan.shard())) + " (start this release on them)");
             }

@@ -46,6 +46,8 @@ final class RecoveryArchive {
     private static final Duration PROMPTLY = Duration.ofSeconds(5);
     /** One node may have lost its mount or its credentials together with its disk. */
     private static final int MOST_NODES_TRIED = 3;
+    /** A node takes these side by side, so a call lasts about as long as one shard's search. */
+    private static final int SEARCHES_PER_CALL = RecoveryArchiveOperations.CALLS_AT_ONCE;
     private static final byte[] ONLY_READ = {1};
 
     private final HawserClient client;
@@ -69,7 +71,8 @@ final class RecoveryArchive {
 
     /** By shard, for those that have any. An authority in force has signed each. Throws {@link CliException} if the store fails. */
     Map<Integer, List<RecoveryRecord>> known(List<Integer> shards) {
-        return inBatches(AdminClient.ARCHIVED_RECOVERIES, shards, Shards::write).stream()
+        return inBatches(AdminClient.ARCHIVED_RECOVERIES, shards, AdminClient.RECOVERIES_PER_CALL, Shards::write)
+                .stream()
                 .flatMap(reply -> WireReader.leading(reply, in -> in.list(Integer.MAX_VALUE, RecoveryRecord::read))
                         .stream())
                 .collect(Collectors.groupingBy(RecoveryRecord::shard));
@@ -113,7 +116,7 @@ final class RecoveryArchive {
         List<Integer> shards = all.stream().filter(shard -> shard != Shards.DIRECTORY).toList();
         Iterator<Integer> next = shards.iterator();
         Map<Integer, Predicate<LogCopy>> isEarlier = new TreeMap<>();
-        for (byte[] reply : inBatches(RecoveryArchiveOperations.PURGES, shards, Shards::write)) {
+        for (byte[] reply : inBatches(RecoveryArchiveOperations.PURGES, shards, SEARCHES_PER_CALL, Shards::write)) {
             WireReader in = new WireReader(reply);
             List<Long> ends = in.list(shards.size(), WireReader::number);
             Iterator<Optional<LastPurge>> purges = (in.hasMore()
@@ -165,7 +168,7 @@ final class RecoveryArchive {
     }
 
     private Map<Integer, Long> indexes(String operation, List<Integer> shards) {
-        List<Long> ends = inBatches(operation, shards, Shards::write).stream()
+        List<Long> ends = inBatches(operation, shards, SEARCHES_PER_CALL, Shards::write).stream()
                 .flatMap(reply -> WireReader.leading(reply, in -> in.list(shards.size(), WireReader::number)).stream())
                 .toList();
         return IntStream.range(0, Math.min(ends.size(), shards.size())).boxed()
@@ -174,13 +177,13 @@ final class RecoveryArchive {
 
     /** Returns once the store has given each back. Throws {@link CliException} if it fails. */
     void put(List<RecoveryRecord> records) {
-        inBatches(AdminClient.ARCHIVE_RECOVERIES, records, RecoveryRecord::write);
+        inBatches(AdminClient.ARCHIVE_RECOVERIES, records, AdminClient.RECOVERIES_PER_CALL, RecoveryRecord::write);
     }
 
-    private <T> List<byte[]> inBatches(String operation, List<T> items, BiConsumer<T, WireWriter> write) {
+    private <T> List<byte[]> inBatches(String operation, List<T> items, int perCall, BiConsumer<T, WireWriter> write) {
         return nodes.isEmpty()
                 ? List.of()
-                : items.stream().gather(Gatherers.windowFixed(AdminClient.RECOVERIES_PER_CALL))
+                : items.stream().gather(Gatherers.windowFixed(perCall))
                         .map(batch -> call(operation, new WireWriter().list(batch, write).toBytes())).toList();
     }
 

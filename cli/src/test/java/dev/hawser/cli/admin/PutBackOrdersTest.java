@@ -17,15 +17,19 @@ import dev.hawser.directory.records.Change;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.log.Removal;
+import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -110,6 +114,23 @@ class PutBackOrdersTest {
             assertTrue(cluster.ok(PUT_BACK).err().contains("Kept from the archive: 1 erasure in shard 0."));
             cluster.refused("read acme user", "erased");
             cluster.ok("read acme kept");
+        }
+    }
+
+    /** A node needs about fifteen calls to the store for each purged shard, and the command waits only so long for a reply. */
+    @Test
+    void aNodeIsAskedForNoMoreSearchesThanItMakesAtOnce() throws Exception {
+        int shards = RecoveryArchiveOperations.CALLS_AT_ONCE + 1;
+        try (var cluster = new OperatedCluster(dir.resolve("one"), 1, shards, Map.of())) {
+            cluster.ok("archive set " + dir.resolve("vault"));
+            Vaults.flush(cluster);
+            Queue<Integer> asked = new ConcurrentLinkedQueue<>();
+            cluster.replace(1, RecoveryArchiveOperations.PURGES, honest -> (credential, call) -> {
+                asked.add(WireReader.whole(call.body(), in -> in.list(shards, Shards::read)).size());
+                return honest.call(credential, call);
+            });
+            cluster.ok(PUT_BACK + " --dry-run");
+            assertEquals(shards - 1, Collections.max(asked));
         }
     }
 

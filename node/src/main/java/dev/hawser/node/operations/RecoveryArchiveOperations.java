@@ -42,7 +42,7 @@ public final class RecoveryArchiveOperations {
     public static final String PURGES = "recovery-archived-purges";
     public static final String ERASURES = "recovery-archived-erasures";
     public static final int ERASURES_PER_CALL = 1000;
-    private static final int CALLS_AT_ONCE = 32;
+    public static final int CALLS_AT_ONCE = 32;
 
     private final Engine engine;
 
