@@ -33,7 +33,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -77,6 +79,8 @@ public final class ClusterRestore extends HawserCommand {
 
     @Mixin
     private Survey survey = new Survey();
+
+    private final Set<Integer> namedAsRunning = new HashSet<>();
 
     @Override
     protected void run() throws IOException, InterruptedException {
@@ -129,11 +133,19 @@ public final class ClusterRestore extends HawserCommand {
         } else if (!drill && isOfDrill(archived.directory())) {
             throw CliException.failed("nothing was restored: a drill has written to this archive. Pass the real"
                     + " archive, or --era N for an era from before the drill, or --drill for another drill");
-        } else if (!drill && !replaceRunning
-                && real.stream().anyMatch(era -> ReplacedCluster.stillAnswers(admin, era.topology()))) {
-            throw CliException.failed("nothing was restored: a majority of the old cluster's directory still answers."
-                    + " To rehearse, pass --drill and a copy of the archive. To replace that cluster, stop its nodes"
-                    + " first, or pass --replace-running");
+        } else if (!drill && !replaceRunning) {
+            real.forEach(era -> requireStopped(new ReplacedCluster(admin, era.topology())));
+        }
+    }
+
+    private void requireStopped(ReplacedCluster old) {
+        if (old.mayStillServe()) {
+            throw CliException.failed("nothing was restored: a majority of the old cluster's directory, or of a shard,"
+                    + " still answers. To rehearse, pass --drill and a copy of the archive. To replace that cluster,"
+                    + " stop its nodes first, or pass --replace-running");
+        } else if (namedAsRunning.addAll(old.answering())) {
+            terminal().note("hawser: the old cluster still runs on " + Names.nodes(old.answering())
+                    + ". Stop it there, and keep the disks, which may have more than the archive.");
         }
     }
 

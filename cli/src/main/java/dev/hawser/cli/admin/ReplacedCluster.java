@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -31,25 +32,37 @@ import javax.net.ssl.TrustManager;
 final class ReplacedCluster {
     private static final int CONNECT_MILLIS = 3000;
     private static final Duration PATIENCE = Duration.ofSeconds(10);
+    private static final int AT_ONCE = 32;
 
-    private ReplacedCluster() {}
-
-    /** Whether a majority of its directory can be reached from the profile's seeds, or from the archived members. */
-    static boolean stillAnswers(Profile admin, Topology archived) {
-        List<String> seeds = listening(
-                Stream.concat(admin.seeds().stream(), archived.placement(Shards.DIRECTORY).hosts()
-                        .stream().map(node -> archived.node(node).spec().client())).distinct().toList());
-        return !seeds.isEmpty()
-                && (mostMembersShowTheirKeys(admin.cluster(), archived, seeds) || confirms(admin, seeds));
-    }
+    /** The archived nodes that answer, at the profile's seeds or at their own addresses. */
+    private final List<Integer> answering;
+    private final List<String> listening;
+    private final Profile admin;
+    private final Topology archived;
 
     /** A profile from before a restore or a rotation cannot call those nodes. But the archive has the roots of their certificates. */
-    private static boolean mostMembersShowTheirKeys(String cluster, Topology archived, List<String> listening) {
-        Trust trust = new Trust(cluster, Set.of(Identity.Role.NODE), () -> archived.authorities().stream()
+    ReplacedCluster(Profile admin, Topology archived) {
+        this.admin = admin;
+        this.archived = archived;
+        listening = listening(
+                Stream.concat(admin.seeds().stream(), archived.members().stream().map(node -> node.spec().client()))
+                        .distinct().toList());
+        Trust trust = new Trust(admin.cluster(), Set.of(Identity.Role.NODE), () -> archived.authorities().stream()
                 .skip(archived.authorityFloor()).map(authority -> Der.certificate(authority.certificate())).toList());
-        List<Integer> members = archived.placement(Shards.DIRECTORY).current();
-        return listening.stream().map(address -> nodeAt(address, trust)).distinct().filter(members::contains)
-                .count() >= Shards.majority(members.size());
+        answering = listening.stream().gather(Gatherers.mapConcurrent(AT_ONCE, address -> nodeAt(address, trust)))
+                .filter(archived::hasNode).distinct().sorted().toList();
+    }
+
+    List<Integer> answering() {
+        return answering;
+    }
+
+    /** Whether a majority of its directory or of any shard can be reached. A shard takes appends without the directory. */
+    boolean mayStillServe() {
+        return archived.shards().mapToObj(shard -> archived.placement(shard).current())
+                .anyMatch(members -> members.stream().filter(answering::contains).count() >= Shards
+                        .majority(members.size()))
+                || (!listening.isEmpty() && confirms(admin, listening));
     }
 
     /** Or 0. A node shows its certificate before it asks for the caller's. */

@@ -120,13 +120,28 @@ class OtherPlacesTest {
             Vaults.append(old, 'a');
             Vaults.flush(old);
             old.stop(1, 2);
-            old.ok(Vaults.restore(dir.resolve("vault"), dir.resolve("bundles"), 1));
+            assertTrue(old.ok(Vaults.restore(dir.resolve("vault"), dir.resolve("bundles"), 1)).err()
+                    .contains("still runs on node 3"));
             try (var restored = Vaults.restored(dir.resolve("bundles"), 4)) {
                 Vaults.flush(restored);
             }
             old.start(1, 2);
             old.awaitSaying("a restore has replaced this cluster");
             assertNotEquals(0, old.run(old.profile, new byte[]{'b'}, "append acme s --format binary").exit());
+        }
+    }
+
+    @Test
+    void aRestoreIsRefusedWhileAShardServesWithoutItsDirectory() throws Exception {
+        try (var old = Vaults.archiving(dir, 1, Map.of())) {
+            try (Admin admin = Admin.connect(old.profile)) {
+                admin.order(List.of(new Change.Place(0, 0, List.of(3))));
+                old.await("node 3 alone has it",
+                        () -> admin.survey().topology().placement(0).hosts().equals(List.of(3)));
+            }
+            Vaults.flush(old);
+            old.stop(1, 2);
+            old.refused(Vaults.restore(dir.resolve("vault"), dir.resolve("bundles"), 1), "still answers");
         }
     }
 
