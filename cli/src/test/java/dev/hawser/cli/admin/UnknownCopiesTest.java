@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.Shards;
 import java.nio.file.Files;
@@ -77,15 +78,7 @@ class UnknownCopiesTest {
     void emptyDisksThatSeemNewAreNotVouchedFor() throws Exception {
         try (var cluster = new OperatedCluster(dir, 3, 1, Map.of())) {
             cluster.stop(1, 2, 3);
-            for (int node : List.of(1, 2)) {
-                cluster.emptyDisk(node);
-                Files.deleteIfExists(cluster.bundle(node).resolve("started"));
-                Path trust = cluster.bundle(node).resolve("keys/trust");
-                if (Files.exists(trust)) {
-                    Files.writeString(trust, Files.readString(trust).replaceAll("directory-.*\n", ""));
-                }
-                Files.writeString(cluster.bundle(node).resolve("first-boot"), "");
-            }
+            rebuild(cluster, 1, 2);
             cluster.start(1, 2);
             cluster.awaitSaying("data lost on nodes 1-2");
             String advice = cluster.ok("status").out();
@@ -93,6 +86,39 @@ class UnknownCopiesTest {
             cluster.refused("node vouch 1 2", "cannot be vouched for");
             cluster.ok("node vouch --accept-loss 1 2 --gone 3");
             cluster.ok("tenant create acme");
+        }
+    }
+
+    /** That release would take the statement as leave to begin their shards from nothing. */
+    @Test
+    void norAreThoseOfTheReleaseBeforeToldThatTheLastMemberIsLost() throws Exception {
+        Build earlier = new Build("earlier", Build.FOURTH_LEVEL, Build.CURRENT.kindLevels());
+        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of(), earlier)) {
+            cluster.stop(1, 2, 3);
+            rebuild(cluster, 1, 2);
+            cluster.start(earlier, 1, 2);
+            AtomicBoolean isTold = new AtomicBoolean();
+            for (int node : List.of(1, 2)) {
+                cluster.replace(node, AdminClient.LOST_DISKS, honest -> (credential, call) -> {
+                    isTold.set(true);
+                    return honest.call(credential, call);
+                });
+            }
+            cluster.awaitSaying("2 of 3 nodes answer");
+            assertEquals(1, cluster.run("node lost 3 --timeout 1").exit());
+            assertFalse(isTold.get());
+        }
+    }
+
+    private static void rebuild(OperatedCluster cluster, int... nodes) throws Exception {
+        for (int node : nodes) {
+            cluster.emptyDisk(node);
+            Files.deleteIfExists(cluster.bundle(node).resolve("started"));
+            Path trust = cluster.bundle(node).resolve("keys/trust");
+            if (Files.exists(trust)) {
+                Files.writeString(trust, Files.readString(trust).replaceAll("directory-.*\n", ""));
+            }
+            Files.writeString(cluster.bundle(node).resolve("first-boot"), "");
         }
     }
 

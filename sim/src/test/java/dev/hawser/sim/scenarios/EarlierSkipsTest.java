@@ -9,14 +9,17 @@ import static dev.hawser.sim.scenarios.Keepers.damageNextVolume;
 import static dev.hawser.sim.scenarios.Keepers.keepLittle;
 import static dev.hawser.sim.scenarios.Keepers.votes;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.directory.Build;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -64,6 +67,25 @@ class EarlierSkipsTest {
             objects(s).remove(damaged);
             s.within(30 * SECOND, "it counts", () -> counts(s, s.b));
             assertTrue(objects(s).containsKey(damaged));
+        });
+    }
+
+    /** A then asks nobody, so the move ends. */
+    @Test
+    void onceTheLeaderHasANewBaseThoseWhoLeaveStillKeepIt() {
+        playWithAnEarlierSkip(Build.FOURTH_LEVEL, (s, damaged) -> {
+            s.until("the level is raised", s.operator::isIdle);
+            s.world.localRetentionBytes = 1;
+            restart(s, List.of(s.a));
+            Archiving.archive(s, new Archivist(s.world, s.operator), 3);
+            s.within(120 * SECOND, "A leads from a new base", () -> s.replica(s.a).takesProposals()
+                    && s.a.boot().store().trims().base(0).base().isByTenant());
+            s.moveAndWait(s.a, s.d, s.e);
+            List<Machine> leavers = List.of(s.b, s.c);
+            s.never(20 * SECOND, "one gives its copy up", () -> !leavers.stream().allMatch(Keepers::hasCopy));
+            leavers.forEach(leaver -> assertFalse(Keepers.mayGo(s, leaver), "its removal is allowed"));
+            objects(s).remove(damaged);
+            s.within(30 * SECOND, "it is written again", () -> objects(s).containsKey(damaged));
         });
     }
 

@@ -15,11 +15,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Request;
 import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.directory.placement.KeptLogs;
+import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** What the scripts about the copies of a damaged volume share. */
@@ -104,6 +107,18 @@ final class Keepers {
         objects(s).remove(damaged);
         s.within(30 * SECOND, "it starts from a base", () -> trimmed(member) >= first);
         assertArrayEquals(sound, objects(s).get(damaged));
+    }
+
+    /** Whether {@code node remove} would let its disk go. */
+    static boolean mayGo(Stage s, Machine machine) {
+        return kept(s, machine).lastCopies(machine.node, s.world.history.directory().topology(),
+                node -> kept(s, s.world.machine(node))).isEmpty();
+    }
+
+    private static KeptLogs kept(Stage s, Machine machine) {
+        CompletableFuture<ArchiveReport> report = machine.boot().engine().archiveReport();
+        s.until("the node reports", report::isDone);
+        return report.join().kept();
     }
 
     static boolean hasCopy(Machine machine) {

@@ -13,6 +13,7 @@ import static dev.hawser.sim.scenarios.Keepers.flipABit;
 import static dev.hawser.sim.scenarios.Keepers.hasCopy;
 import static dev.hawser.sim.scenarios.Keepers.keepLittle;
 import static dev.hawser.sim.scenarios.Keepers.leaveBehind;
+import static dev.hawser.sim.scenarios.Keepers.mayGo;
 import static dev.hawser.sim.scenarios.Keepers.playReadAhead;
 import static dev.hawser.sim.scenarios.Keepers.votes;
 import static dev.hawser.sim.world.Scheduler.SECOND;
@@ -22,15 +23,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.archive.volume.ChainPage;
-import dev.hawser.directory.placement.KeptLogs;
 import dev.hawser.directory.records.Change;
-import dev.hawser.engine.archive.ArchiveReport;
 import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.wire.WireReader;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,17 +165,6 @@ class LastKeepersTest {
             assertFalse(mayGo(s, s.c));
             s.network.heal();
         });
-    }
-
-    private static boolean mayGo(Stage s, Machine machine) {
-        return kept(s, machine).lastCopies(machine.node, s.world.history.directory().topology(),
-                node -> kept(s, s.world.machine(node))).isEmpty();
-    }
-
-    private static KeptLogs kept(Stage s, Machine machine) {
-        CompletableFuture<ArchiveReport> report = machine.boot().engine().archiveReport();
-        s.until("the node reports", report::isDone);
-        return report.join().kept();
     }
 
     private static void remove(Stage s, Machine machine) {
