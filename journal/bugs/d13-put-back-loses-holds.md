@@ -4,7 +4,7 @@
 - **How it showed.** After a put-back a held stream was erased, and a revoked key read and wrote.
 - **Cause.** A put-back gives up every later order on purpose, and made no exception.
 - **Fix.** A node compares its directory with every history in the archive (`Protections`). The command signs what is missing, and hands it to all nodes before it recovers the directory.
-  They serve nobody until it is applied, and the first leader appends it, so an interruption opens no gap. Before the command, a member of the directory that finds the archive ahead serves nobody either.
+  They serve nobody until it is applied, and the first leader appends it, so an interruption opens no gap. Before the command, a member of the directory that finds the archive ahead serves nobody either, and [nor do other nodes](x2-put-back-shard-serves-a-revoked-key.md).
 - **Rejected.** Taking all archived orders: moves would name nodes that lack the copies, and a put-back could not undo a mistaken order.
 - **What later model testers broke.** Each has a test in `PutBackOrdersTest`.
 
@@ -18,7 +18,5 @@
 
 - **Tests.** Those, and `PutBackKeysTest.theArchivesHoldsAndRevocationsAreKept`.
 - **Cost.** `archive set` must be able to write to the authority's folder. One that never took effect makes a later recovery refuse, until that note is deleted. A put-back cannot undo `tenant delete`.
-- **Left.** Before the command, nodes outside the directory still serve a shard that the archive has nothing newer of, also to a revoked key, as a model tester showed.
-  `PutBackTest.aShardApartFromTheDirectoryServesNoKeyThatTheArchiveRevokes` is expected to fail. No fix was tried. Each restarted node would have to compare its copy of the directory with the archive, and serve nobody while it is behind.
-  The profile's own key is not revoked, and the command says so.
+- **Left.** The profile's own key is not revoked, and the command says so.
   Holds, freezes and revocations rest on one node's word. A move by an earlier release is unknown until `cluster upgrade` has been run. A profile whose key is newer than the copies cannot run the command.

@@ -11,4 +11,18 @@
   A model tester found that an old place which was made a copy of the new one was still refused, since the hint travelled there and back. The new place now gets a mark under `arrived/`, which withdraws it.
   Another found that these hints, named by place and version, missed a second move, and a move that was repeated after a put-back. They now name the order (`PutBackOrdersTest.aCopyOfAPlaceThatWasLeftInItsTurnIsRefusedToo`).
   The tests are `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys` and `PutBackOrdersTest.anOldPlaceIsToldOnceItIsBackAndPassesOnceItIsACopy`. [A survivor](survivor-leads-a-replaced-cluster.md) has a file of its own.
-- **What is left.** `archive set` does not wait for the hint, and whole bundles start at an old place that has none. `--without-archive` there skips the check for purges.
+  Nodes that restarted before the old place was back never told it. They now go on until `archive set --done` (`PutBackOrdersTest.anOldPlaceIsToldThoughTheNodesHaveRestartedMeanwhile`).
+- **What is left, and why no node can mend it.** Whole bundles serve if they are from before `archive set`, or if their old place has no sign (`PutBackTest.wholeBundlesFromBeforeThereWasAnArchiveWait`, an expected failure).
+
+  Take two runs that are the same until the copies are made. In the first, the power then fails and returns. In the second, the archive is set, or moved while the old place cannot be written; the cluster goes on; and the bundles are put back.
+  A node's inputs are its bundle, its disk, its peers, the place that its directory names, and its clock. All but the clock have the same bytes in both runs, and a power cut may last any time. So it acts alike in both.
+  In the first it must serve, since a shard comes back by itself once every member is up. The difference exists only outside the bundles: in clients, which refuse an older directory, and in the authority's folder, by which the command refuses.
+
+  | Considered | Verdict |
+  |---|---|
+  | A mark on each machine, outside the bundle | A snapshot of the machine takes it back too. One of the data folder alone is noticed already. |
+  | Refuse a move until the old place has the sign | A dead store is the main reason to move. It would take an operator's word, and leave the same case. |
+  | Wait for an operator after every total restart | It ends a promise. |
+
+  An old place gets no sign if it is down until the move is ended, if the nodes are lost in the move's first second, or if an earlier release made the move. Between two S3 servers, a node that has restarted has no keys for it.
+  `--without-archive` at such a place skips the checks for purges and erasures, as the operator's word that the disks need none.

@@ -1,0 +1,8 @@
+# A found disk dropped the last copy of what the store had lost
+
+- **Found by.** A model, by reading.
+- **How it showed.** In the simulator, the store lost a shard's later volumes with their certificates. A disk that returned after a recovery gave up its copy of those events, and set aside only the recovery's loss.
+- **Cause.** `LastReadings` read as far as any certificate showed. It took the rest to be on the members' disks, which may have trimmed it.
+- **Fix.** The reading says how far it came, and `OverruledLogs` sets the rest aside.
+- **Test.** `PutBackTest.aFoundDiskSetsAsideWhatTheStoreHasLostWithItsCertificates`; planted as `unread-tail-is-spare`.
+- **Cost.** An overruled log with unarchived events now always leaves a file, which a purge asks to have deleted.

@@ -1,0 +1,20 @@
+# G6: a recovery or a put-back undid an acknowledged erasure
+
+- **Found by.** A model, by reading.
+- **How it showed.** The chosen copy was from before the erasure, which the archive had. The stream read again.
+- **Cause.** A recovery took nothing of a shard from the archive, but the sign of its last purge.
+- **Fix.** Nodes search the heads of each certified branch that ends past the copy (`LaterErasures`). The command hands what a majority finds to the halted founders, which store it. Their replicas answer nobody,
+  and no history poll, until the log has each erasure. The leader proposes them, and a member approves what is on its own list (`ErasureKeeper`). No format changes, so it works at level 4.
+- **Rejected.**
+
+  | Option | Why not |
+  |---|---|
+  | Refuse, as after a purge | One erasure would turn a shard's recovery into a restore of the cluster. |
+  | The command erases again afterwards | The stream reads in between, or for good if the command dies. A hold in the copy would refuse it. |
+  | A list in the directory | It needs a level, and the directory is never trimmed. |
+  | Erasures of histories that an earlier recovery gave up | An earlier release undid those, and their streams may have been written since. |
+
+- **Tests.** `KeptErasuresTest`, `PutBackOrdersTest.soAreErasures` and `theKeptErasuresOutlastARestart`. The seeds of `--erase --recover` read every erased stream after each recovery.
+  Planted as `recovery-forgets-erasures`, `serve-before-the-kept-erasures` and `join-before-the-kept-erasures`.
+- **Cost.** Where the archive has more than the copy, each member reads the newer tables of heads. The shard is down until all is erased again. Beside nodes of an earlier release, such a shard's recovery is refused.
+- **Limits.** One node's word is taken for finding none. A shard that went on by `--without-archive`, and has outgrown the archived branch, is not compared with that. Expired events return until expiry is resumed.

@@ -1,0 +1,8 @@
+# A put-back of many purged shards always timed out
+
+- **Found by.** A model tester, whose part was the operator's tools.
+- **How it showed.** With 512 purged shards and a sound store at 200 ms a call, the command gave up after 40 s, and advised mending the store.
+- **Cause.** One call asked about 512 shards. The node searches 32 at a time, with about fifteen requests in a row for each.
+- **Fix.** A call asks about 32.
+- **Test.** `PutBackOrdersTest.aNodeIsAskedForNoMoreSearchesThanItMakesAtOnce`.
+- **Cost.** A few more listings for each call.
