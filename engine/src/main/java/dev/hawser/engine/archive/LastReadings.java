@@ -103,15 +103,15 @@ final class LastReadings implements ArchiveEvidence {
     }
 
     @Override
-    public @Nullable Long readThrough(HostedShard shard, long through) {
+    public @Nullable Finding ofCertified(HostedShard shard, long through) {
         ArchiveCertificate own = shard.replica.log().archived();
         long known = Math.max(TrimSchedule.certified(shard), loop.store.trims().trimmed(shard.id));
         if (isRead(shard, through, new Question(Urgency.ARCHIVE, Outcome.READ,
                 _ -> inForceAfter(shard, known).findFirst().orElse(own), () -> {}))) {
             Reading reading = readings.get(shard);
-            return reading == null || !reading.isRead ? through : Math.min(through, reading.covered);
+            return new Finding(true, reading == null || !reading.isRead ? through : Math.min(through, reading.covered));
         }
-        return Objects.requireNonNull(readings.get(shard)).restNanos > 0 ? Long.valueOf(0) : null;
+        return Objects.requireNonNull(readings.get(shard)).restNanos > 0 ? Finding.FAILED : null;
     }
 
     /** A purge that drops a lost history leaves its certificates. Off the loop. */

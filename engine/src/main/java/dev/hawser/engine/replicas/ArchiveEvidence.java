@@ -8,10 +8,15 @@ public interface ArchiveEvidence {
     /** Whether the archive of a history has just given back all of a replica's events through an index. */
     boolean hasAll(HostedShard shard, long through, Id128 history);
 
+    /** A reading has proved the log to be spare through an index. */
+    record Finding(boolean isSound, long through) {
+        public static final Finding FAILED = new Finding(false, 0);
+    }
+
     /**
      * How far it has just given them back, for a member that cannot wait for the next volume; or null while it reads. The store may have
      * lost later volumes, which the other members have trimmed.
      */
     @Nullable
-    Long readThrough(HostedShard shard, long through);
+    Finding ofCertified(HostedShard shard, long through);
 }

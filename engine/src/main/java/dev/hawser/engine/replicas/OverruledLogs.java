@@ -14,7 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,49 +29,54 @@ public record OverruledLogs(ShardSet shards) {
 
     /** Halts the replica, and gives it to {@code replace} once nothing can be lost. The shard has kept its entries through {@code shared}. */
     public void setAside(HostedShard shard, long shared, Consumer<HostedShard> replace) {
-        giveUp(shard, "shard-", shared, replace);
+        giveUp(shard, "shard-", shared, ArchiveEvidence.Finding::through, replace);
     }
 
     /** The same for a log that retired keys may have added to. Nothing that the shard lacks of it was acknowledged. */
     void dropMisled(HostedShard shard, Consumer<HostedShard> replace) {
-        giveUp(shard, "misled-shard-", Long.MAX_VALUE, replace);
+        // What no certificate covers is mostly the forgery, which nobody should be invited to import.
+        giveUp(shard, "misled-shard-", Long.MAX_VALUE, found -> found.isSound() ? Long.MAX_VALUE : 0, replace);
     }
 
-    private void giveUp(HostedShard shard, String prefix, long shared, Consumer<HostedShard> replace) {
+    private void giveUp(HostedShard shard, String prefix, long shared, ToLongFunction<ArchiveEvidence.Finding> spare,
+            Consumer<HostedShard> replace) {
         if (shared == Long.MAX_VALUE && needsNoEvidence(shard)) {
             replace.accept(shard);
             return;
         }
         HostedShard halted = shards.restart(shard, shard.replica.hardState());
         halted.halt();
-        awaitEvidence(halted, shared, shards.loop.now(), spare -> write(halted, prefix, spare, replace));
+        awaitEvidence(halted, shared, shards.loop.now(),
+                found -> write(halted, prefix, spare.applyAsLong(found), replace));
     }
 
     private boolean needsNoEvidence(HostedShard shard) {
         return shard.id == Shards.DIRECTORY || (shards.loop.directory.archive() == null && !shards.mustKeepLogs());
     }
 
-    /** Gives the index through which nothing need be set aside. The shard may need this member, so a doubt is not waited out. */
-    private void awaitEvidence(HostedShard shard, long shared, long since, LongConsumer then) {
+    /** The shard may need this member, so a doubt is not waited out. */
+    private void awaitEvidence(HostedShard shard, long shared, long since, Consumer<ArchiveEvidence.Finding> then) {
         if (shard.isDropped()) {
             return;
         }
         Runnable again = () -> awaitEvidence(shard, shared, since, then);
-        Long spare = spare(shard, shared, since);
-        if (spare == null) {
+        ArchiveEvidence.Finding found = finding(shard, shared, since);
+        if (found == null) {
             shards.waits.until(shards.loop.now() + POLL_NANOS, again, again);
         } else {
-            then.accept(spare);
+            then.accept(found);
         }
     }
 
-    private @Nullable Long spare(HostedShard shard, long shared, long since) {
+    private ArchiveEvidence.@Nullable Finding finding(HostedShard shard, long shared, long since) {
         if (shared == 0 || needsNoEvidence(shard)) {
-            return shared;
+            return new ArchiveEvidence.Finding(true, shared);
         } else if (shards.mustKeepLogs()) {
-            return shards.loop.now() - since > shards.loop.timeouts.stragglers() ? Long.valueOf(0) : null;
+            return shards.loop.now() - since > shards.loop.timeouts.stragglers()
+                    ? ArchiveEvidence.Finding.FAILED
+                    : null;
         }
-        return shards.archive().readThrough(shard, shared);
+        return shards.archive().ofCertified(shard, shared);
     }
 
     /** For a replica that is halted. Nothing follows if it is dropped or started again meanwhile. */
