@@ -67,8 +67,12 @@ final class ShardBranches {
     End end(Consumer<String> notes) {
         List<Chain> chains = chains(_ -> true);
         if (!chains.stream().allMatch(chain -> certificates.isInForce(chain.tip))) {
+            // A history that was given up may have made the move that the next one made just after its last certificate.
+            List<RecoveryRecord> recoveries = chains.stream().map(this::history).filter(certificates::isInForce)
+                    .toList();
             List<Configuration> proven = chains(certificates::isInForce).stream()
                     .map(chain -> certificates.soundBase(chain.tip)).filter(Objects::nonNull)
+                    .filter(base -> recoveries.stream().noneMatch(later -> later.replaces(base.history().id())))
                     .map(base -> ShardCertificates.control(base).configuration()).toList();
             Predicate<ArchiveCertificate> stands = each -> certificates.isInForce(each)
                     || proven.stream().noneMatch(members -> hasRetired(members, each));

@@ -66,9 +66,12 @@ final class ShardCertificates {
     }
 
     Recoveries recoveries(Catalog era, List<RecoveryRecord> proven) {
-        return Recoveries.read(gate, era, shard, proven,
-                record -> gate.isInForce(record) && proofs.check(record) == null
-                        && record.authority() >= known.authorityFloor());
+        return Recoveries.read(gate, era, shard, proven, this::isInForce);
+    }
+
+    boolean isInForce(RecoveryRecord record) {
+        return !record.equals(RecoveryRecord.NONE) && gate.isInForce(record) && proofs.check(record) == null
+                && record.authority() >= known.authorityFloor();
     }
 
     LastPurge.Search purges() {

@@ -65,6 +65,20 @@ class NamedHistoryTest {
         assertEquals(kept.end(), cut(HistoryChoice.NONE).end());
     }
 
+    /** The cluster is lost just after it has repeated the rotation, so only the history that was given up has keys in force. */
+    @Test
+    void aReplacedHistoryProvesNothingAgainstTheOneThatReplacedIt() {
+        old.keyEpoch = 2;
+        old.archive(0, givenUp, 1);
+        old.keyEpoch = 1;
+        old.recover(0, shared.end());
+        Base live = old.archive(0, shared, 2).getLast();
+        old.retireKeys();
+        assertThrows(ForkException.class, () -> cut(naming(HistoryChoice.NEWEST)));
+        assertEquals(live.end(), cut(naming(live.end())).end());
+        assertTrue(cut(naming(live.end())).signersRetired());
+    }
+
     @Test
     void aRecordAloneStopsARestoreFromRevivingWhatItGaveUp() {
         String name = RecoveryRecord.name(old.recover(0, shared.end()).id());
