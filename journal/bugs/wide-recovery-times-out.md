@@ -6,3 +6,5 @@
 - **Fix.** A call asks about 32.
 - **Test.** `PutBackOrdersTest.aNodeIsAskedForNoMoreSearchesThanItMakesAtOnce`.
 - **Cost.** A few more listings for each call.
+- **Beside it.** The same limit stopped a small cluster's recovery after 240 signups, since `DirectoryTree` fetched one object at a time. It now fetches 32 together (`ForkTest.theDirectorysObjectsAreFetchedTogether`).
+  The limit of 40 s a call stays, so a directory of many thousands of packs would still meet it.

@@ -11,13 +11,17 @@ import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.catalog.DirectoryTree;
 import dev.hawser.archive.store.FaultyStore;
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -146,6 +150,21 @@ class ForkTest {
         Cut cut = cut(naming(HistoryChoice.NEWEST), true);
         assertEquals(kept, cut.end());
         assertNull(cut.damage());
+    }
+
+    /** A recovery's command waits for that reading, and a distant store takes a fifth of a second for each call. */
+    @Test
+    void theDirectorysObjectsAreFetchedTogether() {
+        LogPosition last = orders(200);
+        AtomicInteger calls = new AtomicInteger();
+        ObjectStore counted = (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(),
+                new Class<?>[]{ObjectStore.class}, (_, method, arguments) -> {
+                    calls.incrementAndGet();
+                    return method.invoke(old.memory, arguments);
+                });
+        DirectoryTree tree = new DirectoryTree(new Catalog(counted, 0), old.directory.genesis(), (_, _) -> true);
+        assertEquals(last, tree.branches().getFirst().directory().position());
+        assertTrue(calls.get() < 20, calls + " calls");
     }
 
     @Test

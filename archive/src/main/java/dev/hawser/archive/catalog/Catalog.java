@@ -11,12 +11,16 @@ import dev.hawser.protocol.crypto.Sha256;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -117,11 +121,27 @@ public record Catalog(ObjectStore store, long era) {
 
     /** Throws {@link StoreException} unless the object is what its name says. A directory checks each delta as it takes it. */
     public List<Delta> deltas(Part part, Hash cluster) {
-        return Fetch.checked(this, part.item(), bytes -> {
-            List<byte[]> encoded = WireReader.whole(bytes, in -> in.list(Integer.MAX_VALUE, WireReader::bytes));
-            WireReader.require(mark(encoded).equals(part.mark()), "it is not what its name says");
-            return encoded.stream().map(each -> WireReader.whole(each, in -> Delta.read(cluster, in))).toList();
-        });
+        return Fetch.checked(this, part.item(), bytes -> decode(part, bytes, cluster));
+    }
+
+    /** The same for some small objects, which are fetched together. It gives none if any fails: read them one by one then. */
+    Map<Part, List<Delta>> deltas(List<Part> parts, Hash cluster) {
+        try {
+            Iterator<byte[]> read = store.getAll(parts.stream()
+                    .map(part -> new ObjectStore.Part(part.item.name(), 0, (int) part.item.size())).toList())
+                    .iterator();
+            Map<Part, List<Delta>> all = new HashMap<>();
+            parts.forEach(part -> all.put(part, decode(part, read.next(), cluster)));
+            return all;
+        } catch (StoreException | MalformedException _) {
+            return Map.of();
+        }
+    }
+
+    private static List<Delta> decode(Part part, byte[] bytes, Hash cluster) {
+        List<byte[]> encoded = WireReader.whole(bytes, in -> in.list(Integer.MAX_VALUE, WireReader::bytes));
+        WireReader.require(mark(encoded).equals(part.mark()), "it is not what its name says");
+        return encoded.stream().map(each -> WireReader.whole(each, in -> Delta.read(cluster, in))).toList();
     }
 
     /** Of the directory's object that holds these. */

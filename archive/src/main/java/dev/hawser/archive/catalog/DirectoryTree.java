@@ -8,12 +8,14 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Every history of the directory that one era's catalog proves, from the genesis on. */
 public final class DirectoryTree {
     public record Branch(Directory directory, List<Delta> deltas) {}
+
+    private static final int AT_ONCE = 32;
+    private static final int SMALL_BYTES = 512 << 10;
 
     private final Catalog catalog;
     private final Genesis genesis;
@@ -76,21 +81,46 @@ public final class DirectoryTree {
     private List<Delta> fetch(List<Catalog.Part> parts) {
         List<Delta> deltas = new ArrayList<>();
         Set<String> seen = new HashSet<>();
-        for (Catalog.Part part : parts.stream().sorted(Comparator.comparingLong(each -> each.first() - each.last()))
-                .toList()) {
-            List<Delta> held = seen.contains(part.mark())
-                    ? null
-                    : Fetch.unlessDamaged(
-                            () -> catalog.deltas(part, genesis.cluster()),
-                            damage -> unreadable.put(part, damage));
-            if (held != null) {
-                held.stream().filter(delta -> seen.add(mark(delta)))
-                        .forEach(deltas::add);
-                seen.add(part.mark());
+        Queue<Catalog.Part> left = new ArrayDeque<>(
+                parts.stream().sorted(Comparator.comparingLong(each -> each.first() - each.last())).toList());
+        while (!left.isEmpty()) {
+            List<Catalog.Part> some = takeSome(left, seen);
+            Map<Catalog.Part, List<Delta>> together = some.size() < 2
+                    ? Map.of()
+                    : catalog.deltas(some, genesis.cluster());
+            for (Catalog.Part part : some) {
+                List<Delta> held = together.containsKey(part)
+                        ? together.get(part)
+                        : Fetch.unlessDamaged(() -> catalog.deltas(part, genesis.cluster()),
+                                damage -> unreadable.put(part, damage));
+                if (held != null) {
+                    held.stream().filter(delta -> seen.add(mark(delta))).forEach(deltas::add);
+                    seen.add(part.mark());
+                }
             }
         }
         unreadable.keySet().removeIf(part -> seen.contains(part.mark()));
         return deltas;
+    }
+
+    /** The next that are still needed, and that can be fetched together: they are small, and none may repeat another. */
+    private static List<Catalog.Part> takeSome(Queue<Catalog.Part> left, Set<String> seen) {
+        List<Catalog.Part> some = new ArrayList<>();
+        for (Catalog.Part next; some.size() < AT_ONCE && (next = left.peek()) != null; left.remove()) {
+            Catalog.Part part = next;
+            if (seen.contains(part.mark())) {
+                continue;
+            } else if (some.stream().anyMatch(other -> !isSmall(other) || !isSmall(part)
+                    || (other.first() <= part.last() && part.first() <= other.last()))) {
+                break;
+            }
+            some.add(part);
+        }
+        return some;
+    }
+
+    private static boolean isSmall(Catalog.Part part) {
+        return part.item().size() > 0 && part.item().size() <= SMALL_BYTES;
     }
 
     private void place(Delta delta) {
