@@ -29,5 +29,6 @@ Each test was seen to fail without its fix.
 | A model tester's lead | Under `{tenant}-{type}`, the type `bank-Paid` of `east` went to the topic of `east-bank`. | `{type}` is refused beside all tenants, and at a topic's start, where it could name Connect's own. A first fix only kept the separator out of tenants' names, and a second model tester showed that a type with a space still stopped the source for all. Escapes would rename topics in silence. | `SettingsIT` |
 | The same | Metadata that is not UTF-8 was changed. | It goes in `hawser.metadata_base64`. | `EventMapperTest` |
 | The same | A running source failed at a recovery, and advised `hawser.accept.loss`, which it had. | It follows again from its last cursor. | `SourceIT.aRecoveryStopsATaskThatLostItsOffsetButNotOneThatAcceptsLoss` |
+| A model tester, whose part was the clients | With `auto.offset.reset=latest`, the advised reset after a recovery skipped the lost records, and those that waited. | `UnsafeSettings` refuses it. | `SettingsIT` |
 | A model, by reading | With `StringConverter` for values, which may be the worker's, the source writes an array's address for the data. | `UnsafeSettings` refuses that. | `SettingsIT` |
 | A model tester, whose part was the clients | A source without transactions that died in the outage went past the recovery in silence, since its last offset was before the cut. | Each offset names the history (`CopiedHistory`). A task that starts in another fails, unless it accepts losses. The cost is that it also fails if nothing was lost, and starts only once all its shards answer. | The same test of `SourceIT` |

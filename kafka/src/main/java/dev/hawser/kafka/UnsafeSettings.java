@@ -26,6 +26,12 @@ final class UnsafeSettings {
             problems.add(
                     "Remove consumer.override.enable.auto.commit, which commits the offsets of records that are not stored");
         }
+        String reset = "consumer.override.auto.offset.reset";
+        if (has(settings, reset) && !is(settings, reset, "earliest") && !is(settings, reset, "none")) {
+            problems.add("Remove " + reset
+                    + ", with which records are skipped after a reset of the offsets, and in a new partition;"
+                    + " to begin at a topic's end, create the connector stopped, and set its offsets");
+        }
         if (isTolerant(settings) && connectMayRefuse(settings) && !(is(settings, "errors.log.enable", "true")
                 && is(settings, "errors.log.include.messages", "true"))) {
             problems.add(

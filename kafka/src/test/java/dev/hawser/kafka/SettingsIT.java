@@ -31,6 +31,7 @@ class SettingsIT extends Rig {
             sink   | hawser.topic.generations=a   | as in payments:2
             sink   | consumer.override.isolation.level                | aborted transactions
             sink   | consumer.override.enable.auto.commit=true        | records that are not stored
+            sink   | consumer.override.auto.offset.reset=latest       | records are skipped
             sink   | value.converter                                  | Set value.converter
             sink   | value.converter=JsonConverter                    | for plain JSON
             sink   | header.converter                                 | Set header.converter
