@@ -60,28 +60,32 @@ export class Positions {
   /** Moves a position on. With `expectedVersion` it fails if another reader has saved since, and may move it back. */
   async save(name: string, cursor: string, options: { expectedVersion?: number } = {}): Promise<Position> {
     only(options, 'expectedVersion');
-    const body = JSON.stringify({
-      cursor: text('the cursor', cursor),
-      expected_version: guard(options, 'expectedVersion', count),
-    });
+    const saving = text('the cursor', cursor);
+    let expected = guard(options, 'expectedVersion', count);
     const path = this.#of(name);
-    const send = (id: string) =>
-      this.#cluster.json<Position>({ method: 'PUT', path, body, id, repeat: 'after-hanging-up' });
-    if (options.expectedVersion !== undefined) return send(newId());
-    // No version fences a save that ended as unknown, so it could arrive after a reset. Using its id up prevents that.
-    let saved = false;
+    const send = (id: string) => {
+      const body = JSON.stringify({ cursor: saving, expected_version: expected });
+      return this.#cluster.json<Position>({ method: 'PUT', path, body, id, repeat: 'after-hanging-up' });
+    };
+    // No version fences a plain save that ended as unknown, so it could arrive after a reset. Using its id up prevents that.
+    let saved: Position | undefined;
     const failure = (error: unknown) =>
       saved && !(error instanceof OutcomeUnknownError) ? new OutcomeUnknownError(error) : error;
     for (const id of this.#unsettled.get(path) ?? []) {
       try {
-        await send(id);
-        saved = true;
+        const position = await send(id);
+        // At any other version, this only repeated that save.
+        if (expected === undefined || position.version === expected + 1) {
+          saved = position;
+          if (expected !== undefined) expected = position.version;
+        }
       } catch (error) {
         if (!(error instanceof HawserError && error.code === 'id_conflict')) throw failure(error);
       }
       this.#unsettled.get(path)?.delete(id);
     }
     if (this.#unsettled.get(path)?.size === 0) this.#unsettled.delete(path);
+    if (expected !== undefined) return saved ?? send(newId());
     const id = newId();
     return send(id).catch((error: unknown) => {
       if (error instanceof OutcomeUnknownError) this.#unsettled.set(path, new Set(this.#unsettled.get(path)).add(id));

@@ -191,11 +191,13 @@ test("a save's first try, arriving after a reset, does not undo it", async (t) =
 
   // Nor does that of a call which ended as unknown, once its caller has saved the same cursor or a later one.
   await real.append('s', { id: 'b', data: 2 });
-  for (const next of [cursor, (await real.feed().page()).cursor]) {
+  const later = (await real.feed().page()).cursor;
+  for (const [next, namesVersion] of [[cursor], [later], [later, true]]) {
     const steps = [(call) => (late = call).response.destroy(), refuses(503, 'disk_full'), passOn];
     const { client } = await scripted(t, steps, { key });
     await assert.rejects(client.tenant('t').positions.save('p', cursor), OutcomeUnknownError);
-    assert.equal((await client.tenant('t').positions.save('p', next)).cursor, next);
+    const options = namesVersion ? { expectedVersion: (await real.positions.load('p')).version } : {};
+    assert.equal((await client.tenant('t').positions.save('p', next, options)).cursor, next);
     const again = await real.positions.reset('p', { start: 'beginning' });
     await passOn(late);
     assert.deepEqual(await real.positions.load('p'), again);

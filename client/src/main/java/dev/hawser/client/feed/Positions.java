@@ -76,8 +76,9 @@ public final class Positions {
      * A save that may or may not have been written.
      *
      * @param cursor null once no later save is a repeat of it
+     * @param isUnfenced whether a try with its id had no expected version, and so could still be stored after a reset
      */
-    record Unsettled(@Nullable String cursor, long expectedVersion, String eventId) {}
+    record Unsettled(@Nullable String cursor, long expectedVersion, String eventId, boolean isUnfenced) {}
 
     private final Map<Name, Unsettled> unsettled;
     private final Feeds feeds;
@@ -107,7 +108,7 @@ public final class Positions {
         // The reader begins anew, perhaps after a reset, and may come to the same cursor again.
         unsettled.computeIfPresent(new Name(tenant, name),
                 (same, last) -> last.expectedVersion == Request.Append.ANY_VERSION
-                        ? new Unsettled(null, last.expectedVersion, last.eventId)
+                        ? new Unsettled(null, last.expectedVersion, last.eventId, true)
                         : last);
         return read(name).thenApply(Held::saved);
     }
@@ -323,11 +324,12 @@ public final class Positions {
         Unsettled last = unsettled.get(position);
         // Workers read the position after a failure, and may then write another roster beside the same cursor.
         boolean repeatable = !SaveId.parse(eventId).namesBatch();
-        boolean isRetry = last != null && cursor.equals(last.cursor);
-        // No version fences a plain save, which could arrive after a reset. So the next one takes its id, whatever its cursor.
-        boolean takesId = repeatable && last != null && last.expectedVersion == expectedVersion
-                && (isRetry || (isOwnId && expectedVersion == Request.Append.ANY_VERSION))
+        boolean isRetry = last != null && cursor.equals(last.cursor) && last.expectedVersion == expectedVersion;
+        // The next save takes an unfenced one's id, whatever its cursor and version.
+        boolean takesId = repeatable && last != null
+                && (isRetry || (last.isUnfenced && isOwnId))
                 && unsettled.remove(position, last);
+        Unsettled unfenced = last != null && takesId && last.isUnfenced ? last : null;
         Event event = new Event(last != null && takesId ? last.eventId : eventId, Limits.POSITION_TYPE,
                 cursor.getBytes(StandardCharsets.US_ASCII), false, roster.encode());
         return sender.send(new Request.Append(key, tenant, stream(name), expectedVersion, List.of(event)))
@@ -338,7 +340,10 @@ public final class Positions {
                         return append(name, cursor, roster, eventId, isOwnId, expectedVersion);
                     } else if (code != null && repeatable
                             && (code == ErrorCode.OUTCOME_UNKNOWN || (takesId && code.isPassing()))) {
-                        unsettled.put(position, new Unsettled(cursor, expectedVersion, event.id()));
+                        unsettled.put(position, new Unsettled(cursor, expectedVersion, event.id(),
+                                unfenced != null || expectedVersion == Request.Append.ANY_VERSION));
+                    } else if (code != null && unfenced != null) {
+                        unsettled.putIfAbsent(position, unfenced);
                     }
                     return CompletableFuture
                             .completedFuture(new Saved(cursor, Feeds.expect(Reply.Appended.class, reply).version()));

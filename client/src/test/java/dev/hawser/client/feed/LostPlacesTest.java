@@ -13,6 +13,7 @@ import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.OutcomeUnknownException;
+import dev.hawser.client.VersionConflictException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -141,8 +142,8 @@ class LostPlacesTest extends GroupFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSaveThatArrivesLateDoesNotUndoAReset(boolean readerHasMovedOn) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aSaveThatArrivesLateDoesNotUndoAReset(boolean readerHasMovedOn, boolean namesVersion) {
         append(other);
         String cursor = feeds.page(GROUP.scope(), null, 10).cursor();
         losesSaves = true;
@@ -150,9 +151,10 @@ class LostPlacesTest extends GroupFixture {
         losesSaves = false;
         append(other);
         String next = readerHasMovedOn ? feeds.page(GROUP.scope(), cursor, 10).cursor() : cursor;
-        positions.save("mailer", next);
+        assertThrows(VersionConflictException.class, () -> positions.save("mailer", next, 7));
+        positions.save("mailer", next, namesVersion ? positions.load("mailer").version() : Request.Append.ANY_VERSION);
         assertEquals(next, positions.load("mailer").cursor());
-        positions.reset("mailer", false);
+        new Feeds(this::send, "key", "cluster", ForkJoinPool.commonPool()).positions("acme").reset("mailer", false);
 
         write(late.get(0));
         assertEquals(2, unsaved(GROUP).size());
