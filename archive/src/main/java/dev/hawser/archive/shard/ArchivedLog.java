@@ -258,13 +258,17 @@ public final class ArchivedLog {
         return index;
     }
 
-    /** A stub gives an id's version by its place, which only the index proves. */
+    /** A stub gives an id's version by its place in the entry, which only the index proves. A stream may have several sections there. */
     private void requirePlace(EntryView entry, Id128 stream, Id128 event, int place) {
-        for (int section = 0; section < entry.sections(); section++) {
-            if (entry.remains(section) == Remains.ID_KEYS && entry.placeOf(section, event) != place
+        int before = 0;
+        for (int section = 0; section < entry.sections(); before += entry.events(section++)) {
+            if (entry.remains(section) == Remains.ID_KEYS
                     && UnsequencedAppend.streamKey(entry.tenantId(), entry.stream(section)).equals(stream)) {
-                throw StoreException.wrong(ShardObjects.purgedFolder(base.shard()),
-                        "a stub's ids are not those of the index");
+                boolean isHere = place >= before && place < before + entry.events(section);
+                if (before <= place && entry.placeOf(section, event) != (isHere ? place - before : -1)) {
+                    throw StoreException.wrong(ShardObjects.purgedFolder(base.shard()),
+                            "a stub's ids are not those of the index");
+                }
             }
         }
     }

@@ -128,7 +128,8 @@ final class LogOrderScan {
             rows.addSection(place, block.streamKey(entry, section), block.firstVersion(entry, section),
                     layout.ids(block.bytes(), section),
                     IntStream.range(0, words.length / 2).mapToObj(at -> new Id128(words[2 * at], words[2 * at + 1]))
-                            .toList());
+                            .toList(),
+                    -1);
             if (block.firstVersion(entry, section) == 1) {
                 rows.addName(block.tenantId(entry), block.stream(entry, section));
             }
@@ -140,7 +141,7 @@ final class LogOrderScan {
         VersionRow place = follow(entry.position(), entry.header().previous(), entry.body().owner());
         for (EventBatch batch : entry.body().sections()) {
             UnsequencedAppend append = batch.unsequenced();
-            rows.addSection(place, append.streamKey(), batch.firstVersion(), append.eventIds(), append.eventKeys());
+            rows.addSection(place, append.streamKey(), batch.firstVersion(), append.eventIds(), append.eventKeys(), -1);
             if (batch.firstVersion() == 1) {
                 rows.addName(append.tenantId(), append.stream());
             }

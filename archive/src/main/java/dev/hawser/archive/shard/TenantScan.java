@@ -200,7 +200,10 @@ final class TenantScan {
                 greatestMillis = Math.max(greatestMillis, millis);
             }
             rows.addSection(new VersionRow(index, page, size), stream, layout.firstVersion(section),
-                    layout.ids(bytes, section), keys);
+                    layout.ids(bytes, section), keys,
+                    rows.isOfFifthLevel && (keys.size() > 1 || layout.sections() > 1)
+                            ? layout.firstEvent(section)
+                            : -1);
             String name = layout.stream(bytes, section);
             if (layout.firstVersion(section) == 1) {
                 rows.addName(layout.tenantId(), name);

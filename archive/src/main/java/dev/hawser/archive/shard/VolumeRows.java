@@ -69,8 +69,13 @@ final class VolumeRows {
         tip = head;
     }
 
-    /** A stream's sections may come in any order. */
-    void addSection(VersionRow place, Id128 stream, long firstVersion, List<byte[]> ids, List<Id128> keys) {
+    /**
+     * A stream's sections may come in any order.
+     *
+     * @param firstEvent the place of its first event in the entry, or -1 if no row need say that
+     */
+    void addSection(VersionRow place, Id128 stream, long firstVersion, List<byte[]> ids, List<Id128> keys,
+            int firstEvent) {
         long version = firstVersion + keys.size() - 1;
         indexRows.add(new Row(Keys.version(stream, version), place.encode(value)));
         byte[] index = value.reset().number(place.index()).toBytes();
@@ -78,8 +83,8 @@ final class VolumeRows {
         for (int event = 0; event < keys.size(); event++) {
             // No hash covers the order of a stub's keys.
             indexRows.add(new Row(Keys.event(stream, keys.get(event)),
-                    isOfFifthLevel && keys.size() > 1
-                            ? value.reset().number(place.index()).number(event).toBytes()
+                    firstEvent >= 0
+                            ? value.reset().number(place.index()).number(firstEvent + event).toBytes()
                             : index));
             greatestId = StreamHead.greater(greatestId, ids.get(event));
         }

@@ -25,10 +25,12 @@ import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Body;
 import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.log.Remains;
+import dev.hawser.protocol.log.Sections;
 import dev.hawser.protocol.log.Stubs;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
@@ -47,6 +49,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,12 +136,38 @@ class ShardPurgeTest {
         removing.assertPurged();
     }
 
+    @Test
+    void eachExpiredIdOfABatchWithSeveralAppendsToOneStreamIsFound() {
+        shard.archive(shard.volume(true, 1, () -> batchOf(shard, 1, 2, 1)));
+        Entry last = shard.entries.getLast();
+        removing.expire(0, "old", last.index());
+        removing.purge();
+        for (EventBatch section : last.body().sections()) {
+            section.unsequenced().eventKeys().forEach(key -> assertEquals(last.index(), find(shard, key)));
+        }
+    }
+
+    /** Appends of so many events to one stream. */
+    private static Body batchOf(SampleShard shard, int... counts) {
+        return new Sections(false, IntStream.of(counts)
+                .mapToObj(count -> shard.events(SampleShard.tenant(0), "old", count, new byte[1])).toList());
+    }
+
+    private static long find(SampleShard shard, Id128 key) {
+        Id128 stream = UnsequencedAppend.streamKey(SampleShard.tenant(0), "old");
+        return shard.log().findEvent(stream, StreamHead.find(shard.pages(), shard.base, stream), List.of(key),
+                shard.entries.size());
+    }
+
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aStubWhoseKeysAreSwappedIsRefused(boolean isOfFifthLevel) {
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void aStubWhoseKeysAreSwappedIsRefused(boolean isOfFifthLevel, boolean acrossAppends) {
         RemovingShard removing = new RemovingShard(isOfFifthLevel);
         SampleShard shard = removing.shard;
-        shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "old", 2, new byte[1])));
+        shard.archive(shard.volume(true, 1,
+                () -> acrossAppends
+                        ? batchOf(shard, 1, 1)
+                        : shard.events(SampleShard.tenant(0), "old", 2, new byte[1])));
         Base base = shard.base;
         Entry last = shard.entries.getLast();
         removing.expire(0, "old", last.index());
@@ -147,7 +176,9 @@ class ShardPurgeTest {
         Coverage expired = (_, _, _) -> Remains.ID_KEYS;
         WireWriter stub = new WireWriter();
         Stubs.strip(last, expired).write(stub);
-        List<String> keys = last.body().sections().getFirst().unsequenced().eventKeys().stream()
+        List<Id128> ids = last.body().sections().stream().flatMap(section -> section.unsequenced().eventKeys().stream())
+                .toList();
+        List<String> keys = ids.stream()
                 .map(key -> HexFormat.of().formatHex(key.write(new WireWriter()).toBytes())).toList();
         Entry swapped = Entry.readWithStubs(CLUSTER, new WireReader(HexFormat.of().parseHex(HexFormat.of()
                 .formatHex(stub.toBytes()).replaceFirst("(" + keys.get(0) + ")(.*)(" + keys.get(1) + ")", "$3$2$1"))));
@@ -162,10 +193,7 @@ class ShardPurgeTest {
                                 .stripped(expired)));
         shard.memory.put(shard.objects.name(edition.inEdition(edition.edition() + 1)), Edition.of(forged));
 
-        UnsequencedAppend append = last.body().sections().getFirst().unsequenced();
-        Runnable check = () -> append.eventKeys()
-                .forEach(key -> assertThrows(StoreException.class, () -> shard.log().findEvent(append.streamKey(),
-                        StreamHead.find(shard.pages(), shard.base, append.streamKey()), List.of(key), last.index())));
+        Runnable check = () -> ids.forEach(key -> assertThrows(StoreException.class, () -> find(shard, key)));
         if (isOfFifthLevel) {
             check.run();
         } else {
@@ -373,7 +401,7 @@ class ShardPurgeTest {
     }
 
     @Test
-    void theMarksOfALongerHistoryDoNotStopIt() {
+    void theMarksOfALongerHistoryDoNotStopItAndAreDeleted() {
         RemovingShard longer = new RemovingShard();
         longer.removeOfEachScope();
         longer.purge();
@@ -382,6 +410,8 @@ class ShardPurgeTest {
         removing.erase(0, "s3");
         removing.purge();
         removing.assertPurged();
+        assertEquals(List.of(shard.base.digest().toString()), removing.stored.keySet().stream()
+                .filter(name -> name.contains("/begun/")).map(name -> name.replaceFirst(".*-", "")).toList());
     }
 
     /** Uploads it again under another name, with a base. */
