@@ -55,7 +55,7 @@ public final class LastLook {
 
     /** Throws {@link StoreException} for the first that may hold something of a removed event. */
     void require(Stream<Shredder.Copy> copies) {
-        copies.filter(copy -> copy.size() != 0).forEach(this::account);
+        copies.filter(copy -> copy.size() > 0).forEach(this::account);
         List<ObjectId> chains = new ArrayList<>();
         for (ObjectId first : uploads.values()) {
             if (first.number() == 0) {

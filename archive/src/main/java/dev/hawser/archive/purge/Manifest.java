@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param editions the one that stands for each replaced original
  */
 record Manifest(long term, Map<Long, Integer> attempts, Set<ObjectId> oldTables, Map<ObjectId, ObjectId> editions) {
+    /** No edition has this number. It stands for an object that the store has lost, which must be purged if it comes back. */
+    static final long LOST = 1;
     private static final String PREFIX = "manifest-";
 
     /** Null if the store does not give it. */

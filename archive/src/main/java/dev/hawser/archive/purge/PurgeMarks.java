@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Objects whose names point readers at the base that shows a purge. Anyone who can write to the store can add one, so a mark proves
@@ -45,6 +46,14 @@ public final class PurgeMarks {
 
     public static void pointAt(ShardObjects objects, Base base) {
         objects.put(name(objects, new Mark(base.end().index(), base.digest())), new byte[]{'\n'}, 1);
+    }
+
+    /** The base that a mark of a purge's beginning points at, or null for any other name. */
+    static @Nullable Hash baseOf(ShardObjects objects, String name) {
+        Matcher parts = NAME.matcher(name);
+        return name.startsWith(ShardObjects.purgedFolder(objects.shard()) + BEGUN) && parts.matches()
+                ? Hash.parse(parts.group(2))
+                : null;
     }
 
     static boolean isOne(String name) {

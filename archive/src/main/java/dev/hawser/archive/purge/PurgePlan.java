@@ -175,6 +175,12 @@ final class PurgePlan {
                 .filter(target -> !target.originals.isEmpty()).toList();
     }
 
+    /** Whether it is the mark of a base that the chain lacks. Without that base, it would stop repairs as far as it points. */
+    boolean isStrayMark(String name) {
+        Hash base = PurgeMarks.baseOf(objects, name);
+        return base != null && swept != null && lostBase == null && !bases.contains(objects.baseName(base));
+    }
+
     /** Whether it is an object, an edition or a base, and none of this chain's. */
     boolean isStray(String name) {
         ObjectId object = Strays.objectOf(objects, name);

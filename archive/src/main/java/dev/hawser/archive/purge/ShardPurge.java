@@ -24,6 +24,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,11 +158,11 @@ public final class ShardPurge {
                     .filter(present::has)
                     .toList();
             deleted.forEach(name -> present.of(name).forEach(shredder::delete));
-            listed.all().filter(this::isOldManifest).forEach(shredder::delete);
+            listed.all().filter(copy -> isOldManifest(copy) || plan.isStrayMark(copy.name())).forEach(shredder::delete);
             String damage = plan.damage();
             for (PurgePlan.Target target : plan.targets(original -> isUnsettled(original, present))) {
                 try {
-                    rewrite(target, present, new ObjectPurge(objects, shredder,
+                    rewrite(target, present, () -> new ObjectPurge(objects, shredder,
                             new VolumeContents(objects, objects.base(target.base()), target.first(), newest, verifies),
                             new ArchivedRemovals(Objects.requireNonNull(swept), heads), through, id,
                             requireNotOvertaken));
@@ -184,15 +186,33 @@ public final class ShardPurge {
         /** Whether the store has any form of it but the one that the last purge left, or may yet be given one. */
         private boolean isUnsettled(ObjectId original, Inventory present) {
             String expected = objects.name(editions.getOrDefault(original, original));
-            return Stream
-                    .concat(present.of(objects.name(original)).stream(),
-                            present.under(objects.editionsFolder(original)))
+            return forms(original, present)
                     .anyMatch(copy -> ObjectPurge.isEarlierClaim(copy, through)
                             || (copy.size() != 0 && !copy.name().equals(expected)));
         }
 
-        private void rewrite(PurgePlan.Target target, Inventory present, ObjectPurge purge) {
-            for (ObjectId original : target.originals()) {
+        /** Then it holds no removed event, and no earlier purge is about to store an edition of it. */
+        private boolean isLost(ObjectId original, Inventory present) {
+            return forms(original, present)
+                    .noneMatch(copy -> copy.size() > 0 || ObjectPurge.isEarlierClaim(copy, through))
+                    && !Inventory.gives(objects, objects.name(original));
+        }
+
+        private Stream<Shredder.Copy> forms(ObjectId original, Inventory present) {
+            return Stream.concat(present.of(objects.name(original)).stream(),
+                    present.under(objects.editionsFolder(original)));
+        }
+
+        private void rewrite(PurgePlan.Target target, Inventory present, Supplier<ObjectPurge> ofVolume) {
+            Map<Boolean, List<ObjectId>> byLoss = target.originals().stream()
+                    .collect(Collectors.partitioningBy(original -> isLost(original, present)));
+            Objects.requireNonNull(byLoss.get(true)).forEach(lost -> editions.put(lost, lost.inEdition(Manifest.LOST)));
+            List<ObjectId> stored = Objects.requireNonNull(byLoss.get(false));
+            if (stored.isEmpty()) {
+                return;
+            }
+            ObjectPurge purge = ofVolume.get();
+            for (ObjectId original : stored) {
                 ObjectPurge.Standing standing = purge.run(original, present.of(objects.name(original)));
                 editions.compute(original, (_, _) -> standing.form().equals(original) ? null : standing.form());
                 if (standing.isNew()) {

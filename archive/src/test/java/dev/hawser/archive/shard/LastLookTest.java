@@ -12,6 +12,7 @@ import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.Volume;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import java.util.HashMap;
 import java.util.List;
@@ -187,6 +188,29 @@ class LastLookTest {
         shard.store.heal();
         removing.stored.keySet().removeIf(name -> name.contains("manifest"));
         assertNotNull(objection());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anObjectThatIsLostHoldsNothingUntilItComesBack(boolean withItsChain) {
+        Base large = shard.base;
+        Map<String, byte[]> lost = new TreeMap<>();
+        for (int number = withItsChain ? 0 : 1; number <= large.layout().owners().size(); number++) {
+            String name = shard.objects.name(new ObjectId(large.attempt(), number));
+            lost.put(name, removing.stored.remove(name));
+        }
+        removing.removeOfEachScope();
+        assertNull(removing.purge().damage());
+        assertEquals(Set.of(), removing.leftOver());
+        removing.erase(0, "unused");
+        removing.purge();
+        assertNull(objection());
+
+        removing.stored.putAll(lost);
+        assertNotNull(objection());
+        removing.purge();
+        assertNull(objection());
+        removing.assertPurged();
     }
 
     private String objection() {
