@@ -9,6 +9,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.UnsequencedAppend;
+import dev.hawser.storage.StoredBase;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ final class SaveFilters {
     private static final int SAVES_PER_PROBE = 1000;
     private static final int MOST_PROBES = 64;
     private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** After a failure. And in any case, since a purge drops what has been fetched. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final HostedShard shard;
@@ -35,7 +37,8 @@ final class SaveFilters {
     /** Each position's tenant, by its key. The last was saved last. */
     private final LinkedHashMap<Id128, Payer> positions = new LinkedHashMap<>();
     private final Queue<Map.Entry<Id128, Payer>> due = new ArrayDeque<>();
-    private @Nullable Object fetchedFor;
+    private @Nullable StoredBase fetchedFor;
+    private long fetchedAt;
 
     SaveFilters(HostedShard shard, ShardSet set) {
         this.shard = shard;
@@ -73,13 +76,15 @@ final class SaveFilters {
     }
 
     private void look() {
-        Object base = loop.store.trims().base(shard.id);
+        StoredBase base = loop.store.trims().base(shard.id);
         if (shard.isDropped() || !shard.replica.leads()) {
             positions.clear();
             due.clear();
             fetchedFor = null;
             return;
-        } else if (due.isEmpty() && base != null && !base.equals(fetchedFor)) {
+        } else if (due.isEmpty() && base != null
+                && (!base.equals(fetchedFor) || loop.now() - fetchedAt > RETRY_NANOS)) {
+            fetchedAt = loop.now();
             fetchedFor = base;
             positions.forEach((position, tenant) -> due.add(Map.entry(position, tenant)));
         }
@@ -90,10 +95,7 @@ final class SaveFilters {
         }
         loop.platform.offload(next.getValue(), () -> {
             var _ = set.histories.read(next.getValue(), history -> probe(history, next.getKey()))
-                    .whenComplete((_, failure) -> loop.post(() -> {
-                        fetchedFor = failure == null ? fetchedFor : null;
-                        lookIn(failure == null ? 0 : RETRY_NANOS);
-                    }));
+                    .whenComplete((_, failure) -> loop.post(() -> lookIn(failure == null ? 0 : RETRY_NANOS)));
         });
     }
 

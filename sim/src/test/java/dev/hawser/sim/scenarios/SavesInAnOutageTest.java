@@ -13,6 +13,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
@@ -85,8 +86,11 @@ class SavesInAnOutageTest {
             assertEquals(1, version(save(s, "zz", start(s), ANY)));
             assertEquals(2, version(save(s, "yy", start(s), ANY)));
             Archiving.trimAll(s, 1);
-            s.run(3000 * MILLI);
+            // So that the newest save stays on the nodes.
+            s.dam((_, _, message) -> message instanceof Message.CertifyRequest);
             assertEquals(3, version(save(s, "zzz", start(s), 2)));
+            members(s).forEach(member -> member.boot().engine().histories().dropCaches());
+            s.run(35_000 * MILLI);
             s.world.archive.set(Fault.DOWN, 1);
             assertEquals(4, version(save(s, "a", start(s), ANY)));
             assertEquals(5, version(save(s, "b", old, ANY)));
