@@ -30,25 +30,15 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Block;
 import dev.hawser.protocol.log.ControlEntry;
-import dev.hawser.protocol.log.Entry;
-import dev.hawser.protocol.log.EventBatch;
-import dev.hawser.protocol.quorum.Checkpoint;
-import dev.hawser.protocol.quorum.CheckpointBody;
-import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.trust.DirectoryHead;
 import dev.hawser.protocol.trust.Membership;
 import dev.hawser.protocol.trust.MembershipProof;
 import dev.hawser.wire.MalformedException;
-import dev.hawser.wire.WireReader;
-import dev.hawser.wire.WireWriter;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,13 +59,9 @@ public final class Directory implements Membership {
     private final Build build;
     private final DirectoryStateMachine stateMachine;
     private final Proofs proofs;
-    private final AtomicLongArray changedAt;
-    private final MembershipProofs membershipProofs = new MembershipProofs();
+    private final DeltaApplier applier;
     private final Prover prover;
     private final AppliedEntries applied;
-    /** The index of the last entry that had records. */
-    private long recordsAt;
-    private boolean baseIsDue;
     private volatile Reply.@Nullable Routes routes;
 
     public Directory(Genesis genesis) {
@@ -86,10 +72,10 @@ public final class Directory implements Membership {
         this.build = build;
         this.genesis = genesis;
         stateMachine = new DirectoryStateMachine(genesis, build, entry -> hasApplied(Shards.DIRECTORY, entry));
-        applied = new AppliedEntries(LogPosition.origin(genesis.cluster(), Shards.DIRECTORY));
         proofs = new Proofs(this);
+        applier = new DeltaApplier(genesis, stateMachine, proofs);
+        applied = applier.applied;
         prover = new Prover(this, stateMachine);
-        changedAt = new AtomicLongArray(genesis.shardCount() + 1);
     }
 
     /**
@@ -106,7 +92,7 @@ public final class Directory implements Membership {
         }
         try {
             if (base != null) {
-                directory.load(DirectoryBase.open(base));
+                directory.applier.load(DirectoryBase.open(base));
             }
             return directory;
         } catch (MalformedException e) {
@@ -115,30 +101,13 @@ public final class Directory implements Membership {
         }
     }
 
-    private void load(WireReader in) {
-        WireReader.require(Hash.read(in).equals(cluster()), "it is another cluster's");
-        applied.load(in);
-        recordsAt = version();
-        IntStream.range(0, changedAt.length()).forEach(shard -> changedAt.set(shard, in.number()));
-        membershipProofs.load(in);
-        stateMachine.load(in);
-    }
-
     /** The base of this copy, if the delta just applied ended where every node takes one. For the applying thread. */
     public @Nullable DirectoryBase takeBase() {
-        if (!baseIsDue || level() < Build.SECOND_LEVEL) {
-            return null;
-        }
-        baseIsDue = false;
-        return base();
+        return applier.takeBase();
     }
 
     DirectoryBase base() {
-        long[] changes = IntStream.range(0, changedAt.length()).mapToLong(changedAt::get).toArray();
-        return new DirectoryBase(position(),
-                Stream.<Consumer<WireWriter>>of(cluster()::write, applied.capture(),
-                        out -> Arrays.stream(changes).forEach(out::number), membershipProofs.capture(),
-                        stateMachine.capture()).reduce(Consumer::andThen).orElseThrow());
+        return applier.base();
     }
 
     /**
@@ -146,11 +115,7 @@ public final class Directory implements Membership {
      * members that it names. Their keys may have been retired since.
      */
     public boolean isPast(Delta delta) {
-        Checkpoint checkpoint = delta.checkpoint();
-        CheckpointBody body = checkpoint.body();
-        return body.shard() == Shards.DIRECTORY && body.position().equals(delta.entries().getLast().position())
-                && holds(delta) && proofs.checkMajority(Shards.DIRECTORY, body.generation(), checkpoint.seals()) == null
-                && checkpoint.seals().stream().allMatch(seal -> proofs.verifies(seal, body.digest(cluster())));
+        return applier.isPast(delta);
     }
 
     /** Whether the delta's entries are consecutive, and have all been applied. */
@@ -164,47 +129,12 @@ public final class Directory implements Membership {
      * @throws UnknownLevelException after which this copy must not be used
      */
     public Applied apply(Delta delta) {
-        List<Entry> entries = delta.entries();
-        long next = version() + 1;
-        if (entries.getLast().index() < next || entries.getFirst().index() > next) {
-            return new Applied(null, false, Set.of());
-        }
-        List<Entry> fresh = entries.stream().dropWhile(entry -> entry.index() < next).toList();
-        Rejection rejection = check(fresh, delta.checkpoint());
-        if (rejection != null) {
-            return new Applied(rejection, false, Set.of());
-        }
-        membershipProofs.addFrom(delta);
-        Topology before = topology();
-        for (Entry entry : fresh) {
-            if (entry.body() instanceof EventBatch eventBatch) {
-                stateMachine.apply(eventBatch.unsequenced().events().stream()
-                        .flatMap(event -> Stream.ofNullable(DirectoryRecord.decode(event.data()))).toList(), proofs,
-                        entry.position(), eventBatch.timeMillis());
-            } else if (entry.body() instanceof ControlEntry control && !control.history().equals(RecoveryRecord.NONE)) {
-                // Clients may know that a signer of the last certificate was removed, by an order that the recovery gave up.
-                stateMachine.heads.awaitCertificate(entry.index());
-                if (position().term() < control.history().firstBallot().term()) {
-                    stateMachine.lostOrdersBefore(entry.index());
-                }
-            }
-            baseIsDue = entry.body() instanceof EventBatch && DirectoryBase.isDue(recordsAt, entry.index());
-            recordsAt = entry.body() instanceof EventBatch ? entry.index() : recordsAt;
-            applied.add(entry.position());
-        }
-        Set<Integer> changed = topology().shardsChangedSince(before);
-        changed.forEach(shard -> changedAt.set(Shards.ordinal(shard), version()));
-        return new Applied(null, true, changed);
+        return applier.apply(delta);
     }
 
     /** Whether the delta follows this copy exactly, and its proof holds. */
     public boolean isNext(Delta delta) {
-        return check(delta.entries(), delta.checkpoint()) == null;
-    }
-
-    private @Nullable Rejection check(List<Entry> entries, Checkpoint checkpoint) {
-        Rejection broken = applied.check(entries, checkpoint.body());
-        return broken == null ? proofs.check(checkpoint) : broken;
+        return applier.check(delta.entries(), delta.checkpoint()) == null;
     }
 
     /** Whether the record is valid and would change the directory. The directory's leader appends only those. */
@@ -427,18 +357,18 @@ public final class Directory implements Membership {
 
     /** The proof of who a generation of the directory's members are, or null if this copy does not show it. */
     public @Nullable List<MembershipProof> handoversTo(int generation) {
-        return membershipProofs.leadingTo(generation);
+        return applier.membershipProofs.leadingTo(generation);
     }
 
     /** A generation of the directory whose handover this copy must show and cannot, or 0. */
     public int missingHandover() {
-        return membershipProofs.gapBefore(settledGeneration(Shards.DIRECTORY));
+        return applier.membershipProofs.gapBefore(settledGeneration(Shards.DIRECTORY));
     }
 
     /** Takes any handover that a peer's delta shows, where the one that was applied here was cut otherwise. */
     public void learnHandovers(Delta past) {
         if (past.entries().stream().anyMatch(entry -> entry.body() instanceof ControlEntry) && isPast(past)) {
-            membershipProofs.addFrom(past);
+            applier.membershipProofs.addFrom(past);
         }
     }
 
@@ -493,7 +423,7 @@ public final class Directory implements Membership {
 
     @Override
     public long changedAt(int shard) {
-        return changedAt.get(Shards.ordinal(shard));
+        return applier.changedAt(shard);
     }
 
     @Override
