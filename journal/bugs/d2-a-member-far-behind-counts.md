@@ -7,4 +7,4 @@
   and the mark stays where it was. So no allowance is needed. With no leader, the mark is the longest log. A member that is only vouched for is unknown, which also covers founders whose source is silent.
 - **Not built.** Reports carry no hash. A recovered member has a committed seat in its leader's history, and commits only by matching hashes, so its index names one entry. Nodes of the release before can be judged in the same way.
 - **Tests.** `ClusterDiagnosisTest.aMemberCountsOnlyOnceItHasAllThatWasCommittedAtTheFirstLook` and `aRecoverysFoundersAreNoCopiesWhileTheirSourceIsSilent`. Planted as `count-a-member-that-trails`, which `sim/run --recover` finds.
-- **Cost.** Under load, a look at the cluster asks most nodes twice. While any member trails, it takes half a second longer. A member that is always more than about half a second behind is not counted on.
+- **Cost.** Under load, a look at the cluster asks most nodes twice. While any member trails, it takes half a second longer. [A command that waits keeps its mark for 10 s](removal-beside-members-that-trail.md).

@@ -9,6 +9,12 @@ A model developer ran `frames-in-flight` with smaller constants, on four cores o
 | 5, 128, 2,750, with that fix | 51002 | 2.6 s | no failed call; the longest stall was 1.1 s | refused |
 
 - **Six nodes do not fit the scenario's ring** of five zones, so some leaders have no fast majority. Most failures there were appends that heard from no majority in 10 s. They were not traced further.
-- **The removal is refused, which is new since `66bfdd3c`.** `Sparing` now counts a member only if it soon has all that was committed at the look, where it allowed 10,000 entries.
-  Two of each leader's four followers are seconds behind, so a busy shard never has three that count, and each new look raises the mark again. By reading, the full size meets the same refusal.
-  Nothing is lost, and `--force` or a drain goes on. Not tried: keep the first look's mark for all 10 s of the command's patience. There is no expected failure yet.
+- **The removal was refused,** which was new since `66bfdd3c`, and [is fixed](removal-beside-members-that-trail.md).
+
+With that fix, five nodes ran on three cores that other work shared:
+
+| Shards, appends a second | Seed | Records held, delay | Outcome |
+|---|---|---|---|
+| 128, 500 | 51002 | 2,053, 8 s | Too few records were held, and 3 calls failed. Commits over the quick links took 600 ms, so the cores were full. |
+| 16, 60 | 51003 | about 900; 1.6 and 0.7 s | Passed. The longest stall was 3.3 s. |
+| 16, 60 | 51004 | 5,800 to 7,100; 5 s | Passed. The longest stall was 1.4 s, and the rotation took 27 s. |

@@ -9,6 +9,7 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.records.Change;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.stores.Stores;
+import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -91,6 +92,13 @@ class OtherPlacesTest {
             shownToOld.clear();
             cluster.await("the old server is asked again", () -> !shownToOld.isEmpty());
             assertTrue(shownToOld.stream().allMatch(each -> each.contains("=first/")), shownToOld::toString);
+
+            cluster.stop(1);
+            cluster.start(1);
+            shownToOld.clear();
+            shownToNew.clear();
+            cluster.await("the new server is asked again and again", () -> shownToNew.size() >= 4);
+            KnownBug.shows("it has no keys", () -> assertTrue(!shownToOld.isEmpty(), "it has no keys for the old one"));
         } finally {
             old.stop(0);
             next.stop(0);
