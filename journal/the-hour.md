@@ -3,7 +3,7 @@
 ## The question
 
 A million events a second on 40 eight-core machines is 3,125 for each core. [`bench/hour`](../bench/README.md#the-hour) asks whether five cores keep that up for an hour,
-with an archive, a group that follows all tenants, faults, and a page cache of a quarter of the index. **They do not, and no run has lasted an hour.**
+with an archive, a group that follows all tenants, faults, and a page cache of a quarter of the index. **They do not, and no run has lasted an hour.** [The last two](#with-appends-paced) show why.
 
 All runs had eight cores of a virtual machine of 32, and one disk for all five nodes. Test suites kept the other cores busy and used that disk, so the latencies are not those of a quiet machine.
 The data folders had 30 GB in all. Each run was made once.
@@ -66,3 +66,31 @@ The project's whole CI ran beside most of it, with a load average of up to 100, 
 Run 8, at `98085181`, had all those changes. Tests filled the machine's other cores and at times shared its own, and we stopped it after 31 minutes. Its progress lines showed no failed append; the archive was not verified.
 The p99 was 27 to 198 ms by minute, and nodes went from 58% to 83% busy. A node made 6 to 11 full collections.
 **The largest folder stayed under 3.5 GB for 15 minutes, and then grew to 8.6.** The archive's backlog also grew, from 0.9 to 2.4 GB. So a node with little idle time still falls behind, and we have not traced that.
+
+## With appends paced
+
+Both runs had the default settings and their eight cores to themselves. Builds and tests kept the other 24 busy, and used the same disk. Each was stopped by hand, so neither has a report, and the archive was not verified.
+Failures are summed from the progress lines.
+
+| Run | Build | Minutes | Passed with no failed append | Failed |
+|---|---|---|---|---|
+| 9 | `6883bccf` | 31 | A kill, a freeze and a rotation | About 250,000 appends from minute 26, while the emptied node copied and afterwards. [The pace refused them](bugs/j50-copies-and-rotations-slow-appends.md). |
+| 10 | `4acc683e`, with the slack from the disk and the shorter search | 39 | Those, and the emptied node, which was ready after 148 s | About 90,000 appends from the kill in minute 36, with no alarm. The project's CI began a minute after that kill. |
+
+In run 10 the largest folder was 2.2 to 3.4 GB until that kill, and fell again after each fault. It then grew to 5.7 GB, and the killed node had not caught up after three minutes.
+
+**What is left is the cost of a lookup.** Nodes were 49% busy at first, 73% in minute 20 and 85% in minute 34. Four such nodes cannot do the work of five, so they shed appends, and archiving and trims fall behind.
+Each append seeks its stream's head in the archive's tables, to learn whether its id can be a repeat. Those tables outgrow the node's cache of pages, and under the cap the disk's too.
+
+| Part of a core, at one node | Run 9, minute 13 | Run 9, minute 20 | Run 10, minute 39, overloaded |
+|---|---|---|---|
+| `AppendLookup` | 14% | 15% | 45% |
+| Of that, reading the copies of heads | 4% | 5% | 15% |
+| Of that, the filters of ids | 3% | 3% | 14% |
+| Archiving and trims | 13% | 19% | 13% |
+
+Each column is one profile of 10 or 15 s. None of these was tried, and none needs a new format:
+
+- Keep the greatest archived id of each stream that has lately been appended to, across trims. An append with a greater id would then read no table.
+- Keep the files of heads open. Each page is now a `stat`, an `open`, a read and a `close`. `PartReader` does that, but holds 256 files, and its windows would read 128 KiB for a page.
+- Give the cache of pages more than a sixteenth of `memory`.
