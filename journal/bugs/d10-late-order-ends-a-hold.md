@@ -15,4 +15,4 @@
 - **`hold release`** gave no order if it saw no hold, so it could not call off a `hold add`. It now releases a hold that cannot exist.
 - **Left: below level 5, and no fix exists there.** The way back needs every node to apply a log as `66bfdd3c` does, and that release applies a late release. So only the leader could stop one,
   by not appending it. But the leader may run `66bfdd3c`, and a new one sees only the order's bytes. Those of a late order from a fast clock equal those of a timely one from a right clock.
-  `cluster upgrade` ends this.
+  `cluster upgrade` ends this. `LateOrdersTest` has the expected failure.

@@ -20,5 +20,5 @@
 ## A node that slept through 16 authorities: open
 
 No certificate's chain reaches its root, so it refuses the command, and would refuse its new key. The bound on chains is what limits a stranger's signature checks, and no longer chain was tried.
-A fix needs a call that takes no client certificate, and hands the node each authority's signature on the next, one at a time. It is not built. Such a node
+A fix needs a call that takes no client certificate, and hands the node each authority's signature on the next, one at a time. It is not built. It needs no stored format and no level, since a node already keeps the roots that it learns. Such a node
 is replaced like a lost one, which loses nothing. `RotationTest.aNodeThatSleptThroughSixteenAuthoritiesIsEnrolledAgain` is expected to fail.

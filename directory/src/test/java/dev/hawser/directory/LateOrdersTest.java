@@ -16,6 +16,7 @@ import dev.hawser.directory.topology.LeaderZones;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -174,6 +175,17 @@ class LateOrdersTest {
             cluster.nowMillis += SignedCommand.GOOD_FOR.toMillis() + 1;
             assertEquals(Outcome.EXPIRED, deliver(order));
         }
+    }
+
+    @Test
+    void belowTheFifthLevelALateReleaseEndsNoLaterHold() {
+        TestCluster old = new TestCluster(5, 3, 4);
+        old.raise(Build.FOURTH_LEVEL);
+        assertNull(old.run(old.tenant("a", 1), new Change.PlaceHold("a", HOLD, "")));
+        SignedCommand late = old.command(List.of(new Change.ReleaseHold("a", HOLD)));
+        old.nowMillis += 1000;
+        assertNull(old.run(new Change.PlaceHold("a", HOLD, "")));
+        KnownBug.shows("ends the hold", () -> assertNotNull(old.deliver(late), "the late release ends the hold"));
     }
 
     @Test

@@ -1,12 +1,17 @@
 package dev.hawser.cli.admin;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.RuleCalls;
 import dev.hawser.api.Reply;
+import dev.hawser.directory.records.Access;
 import dev.hawser.protocol.log.RulesInForce;
+import dev.hawser.testkit.KnownBug;
+import dev.hawser.wire.WireReader;
+import dev.hawser.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -152,6 +157,18 @@ class RuleCommandsTest {
         cluster.ok("stream erase tidy s --yes");
         assertEquals(List.of(),
                 cluster.ok("credential list tidy").out().lines().filter(line -> line.contains("+erase")).toList());
+    }
+
+    /** It reads the list as the command of level 3 does, which knows seven kinds of credential. */
+    @Test
+    void theCommandOfTheThirdLevelCanListCredentialsBesideANewerKind() throws Exception {
+        cluster.ok("credential create early --consume");
+        try (Admin admin = Admin.connect(cluster.profile)) {
+            byte[] page = admin.client().call(1, AdminClient.CREDENTIALS, new WireWriter().number(0).toBytes());
+            KnownBug.shows("unknown choice", () -> assertDoesNotThrow(() -> new WireReader(page).list(1000,
+                    in -> List.of(in.i64(), in.i64(), in.choice(List.of(Access.values()).subList(0, 7)),
+                            in.list(1000, WireReader::string), in.string()))));
+        }
     }
 
     @Test

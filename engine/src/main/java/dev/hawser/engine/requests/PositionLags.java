@@ -250,7 +250,7 @@ public final class PositionLags {
         for (int slot = 0; slot < Math.min(cursor.width(), ofAll ? loop.directory.shardCount() : own.size()); slot++) {
             int id = ofAll ? slot : own.get(slot);
             HostedShard read = shards.get(id);
-            boolean isOfFeed = feed.tenant() == null || tenant.shards().contains(id);
+            boolean isOfFeed = feed.tenant() == null ? mayProbe(shard, id, feed) : tenant.shards().contains(id);
             if (isOfFeed && read == null && stream == null && feed.filter().isEmpty()) {
                 search.elsewhere.add(new DistantLags.Place(id, feed.tenant() == null, cursor.place(slot)));
             } else if (isOfFeed && read != null && read.isAnswering()) {
@@ -258,6 +258,12 @@ public final class PositionLags {
             }
         }
         return oldest;
+    }
+
+    /** Any member of a position's shard can lead it and forge a save, and would then see in the gauge whether a name has that prefix. */
+    private boolean mayProbe(int keeper, int shard, Cursor.Feed ofAll) {
+        return ofAll.filter().prefix().isEmpty() || loop.directory.topology().placement(keeper).current().stream()
+                .allMatch(member -> loop.directory.hosts(shard, member));
     }
 
     /** Where its reader would go on, if it accepted any loss. */

@@ -1,12 +1,14 @@
 package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
 import dev.hawser.api.Event;
+import dev.hawser.api.FeedFilter;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -20,12 +22,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which lagging positions the nodes' surveys find. */
 class PositionLagsTest {
@@ -72,6 +79,23 @@ class PositionLagsTest {
                 .size()).sum()));
     }
 
+    /** A leader can forge such a save, and the gauge needs no key. Only C holds both shards. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPrefixIsNotSoughtInAShardThatAnotherMemberLacks(boolean ofAll) {
+        play(s -> Stage.ids(s.c, s.d, s.e),
+                (s, stream) -> new Cursor.Feed(s.world.cluster().toString(), ofAll ? null : "wide", null,
+                        new FeedFilter(stream, null, null)),
+                s -> {
+                    Executable check = () -> assertEquals(0, behind(s, _ -> true));
+                    if (ofAll) {
+                        assertDoesNotThrow(check);
+                    } else {
+                        KnownBug.shows("expected: <0> but was: <1>", check);
+                    }
+                });
+    }
+
     /** How many all nodes find, if only some answer their questions. */
     private static int behind(Stage s, IntPredicate answers) {
         return s.nodes.stream().mapToInt(node -> node.boot().engine().positionLags()
@@ -82,10 +106,17 @@ class PositionLagsTest {
                 .size()).sum();
     }
 
-    /** An event waits on shard 0, for a position on shard 1. {@code feedOf} takes the event's stream, and gives the feed's. */
+    /** {@code feedOf} takes the event's stream, and gives the feed's. */
     private static void playApart(UnaryOperator<String> feedOf, Consumer<Stage> script) {
+        play(s -> Stage.ids(s.d, s.e, s.nodes.get(5)),
+                (s, stream) -> new Cursor.Feed(s.world.cluster().toString(), "wide", feedOf.apply(stream)), script);
+    }
+
+    /** An event waits on shard 0, which A to C hold, for a position on shard 1. */
+    private static void play(Function<Stage, List<Integer>> keepers, BiFunction<Stage, String, Cursor.Feed> feedOf,
+            Consumer<Stage> script) {
         Stage.play(1, Shape.plain(6, 3, 2), s -> {
-            s.operator.move(1, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.operator.move(1, keepers.apply(s));
             s.operator.createTenant("wide", 2, _ -> {});
             s.until("the tenant exists", () -> s.world.history.directory().tenant("wide") != null);
             s.recover();
@@ -95,7 +126,7 @@ class PositionLagsTest {
             s.commit(s.nodes, new Request.Append(s.world.keys.adminKey(), "wide", stream, 0,
                     List.of(Event.json("e", "", "1"))));
             Machine keeper = s.nodes.stream().filter(node -> node.boot().leads(1)).findAny().orElseThrow();
-            Cursor.Feed feed = new Cursor.Feed(s.world.cluster().toString(), "wide", feedOf.apply(stream));
+            Cursor.Feed feed = feedOf.apply(s, stream);
             assertInstanceOf(Reply.Appended.class,
                     s.ask(keeper, save(s, "wide", first(range, Limits.POSITION_PREFIX, 1),
                             Cursor.start(feed, feed.stream() == null ? 2 : 1))));
