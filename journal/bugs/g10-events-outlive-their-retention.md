@@ -13,6 +13,8 @@
   its monotonic clock has run that long since it saw the last one commit. Readings are compared only with each other, so an age by the stopwatch is never more than the true one,
   whatever the wall clocks do. An event expires once either line shows its age. That also ends J70's stall under a leader whose own clock is wrong.
 - **A trap.** `Platform.nanos` adds whatever the wall clock gains, to count suspensions. The stopwatch needs `steadyNanos`.
+- **What a tester broke.** A model tester had `retention set` expire an event at once with no `--yes`. The stopwatch knew its true age, and the command went by the date that a fast clock had given it.
+  The command now also asks a majority what that age would remove (`RuleCommandsTest.anEventThatIsOlderThanItsDateSaysNeedsTheConfirmationToo`).
 - **Left.** The stopwatch stands still while a majority is down, and starts only once the fault shows. A majority of fast clocks still expires events early, as the promise allows.
 - **Tests.** In `RemovalOrdersTest`: `theLastOfManyRetentionsExpiresItsEventsOnABusyShard`, `aFlushArchivesTheMarkThatDatesEventsWhichAreAlreadyArchived`,
   `clocksThatAreAllSlowForAWhileAgeNothing` and `clocksThatFallBackToHowTheyWereBeforeTheyWereSetRightAgeNothing`.

@@ -11,14 +11,18 @@ import dev.hawser.protocol.log.RulesInForce;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Asks nodes about tenants' deletions, retentions and holds. */
 public record RuleCalls(HawserClient client) {
     public static final String ALL = "rules";
     public static final String OF_TENANT = "rules-of-tenant";
     public static final String IN_FORCE = "rules-in-force";
+    public static final String OLDER_THAN = "rules-older-than";
 
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -46,6 +50,26 @@ public record RuleCalls(HawserClient client) {
             }
             return List.of();
         }
+    }
+
+    /** The last index that any of a majority would let a retention of that age remove. Empty if so many do not answer. */
+    public OptionalLong olderThan(Topology topology, int shard, Duration age) {
+        List<Integer> members = topology.placement(shard).current();
+        int majority = Shards.majority(members.size());
+        byte[] body = new WireWriter().number(shard).number(age.toMillis()).toBytes();
+        Collection<Long> given = Calls.await(Answers.until(members,
+                node -> client.withTimeout(PATIENCE).callAsync(node, OLDER_THAN, body)
+                        .thenApply(bytes -> WireReader.whole(bytes, WireReader::number))
+                        .exceptionallyCompose(failure -> isOfEarlierRelease(failure.getCause())
+                                ? CompletableFuture.completedFuture(0L)
+                                : CompletableFuture.failedFuture(failure)),
+                answers -> answers.size() >= majority, Duration.ZERO)).given().values();
+        return given.size() < majority ? OptionalLong.empty() : given.stream().mapToLong(index -> index).max();
+    }
+
+    /** Such a node lacks the operation, and its shard has no stopwatch. */
+    private static boolean isOfEarlierRelease(@Nullable Throwable failure) {
+        return failure instanceof HawserException refused && refused.code() == ErrorCode.BAD_REQUEST;
     }
 
     /**

@@ -375,6 +375,11 @@ public final class Engine {
         return atReplica(shard, (hosted, result) -> enforcer.report(hosted, tenant, voidThrough, result));
     }
 
+    /** The last index that this replica would now let a retention of that age remove, or 0. */
+    public CompletableFuture<Long> olderThan(int shard, long ageMillis) {
+        return atReplica(shard, (hosted, result) -> result.complete(stopwatches.olderThan(ageMillis, hosted)));
+    }
+
     public CompletableFuture<Void> commitPurge(int shard, Ruling record, EraseOrder order) {
         return atReplica(shard, (hosted, done) -> purgeLog.commit(hosted, record, order, done));
     }

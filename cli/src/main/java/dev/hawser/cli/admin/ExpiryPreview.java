@@ -9,13 +9,15 @@ import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.client.HawserClient;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.directory.topology.Topology;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out whether a new retention would remove events at once, from the first that each of the tenant's shards keeps. */
-record ExpiryPreview(HawserClient client, RuleCalls.Ordered ordered, String prefix, long seconds) {
+record ExpiryPreview(HawserClient client, Topology topology, RuleCalls.Ordered ordered, String prefix, long seconds) {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final int EVENTS_PER_SHARD = 100;
 
@@ -48,11 +50,24 @@ record ExpiryPreview(HawserClient client, RuleCalls.Ordered ordered, String pref
                     return unknown + " (a wrong clock dated one " + appended + ")";
                 }
             }
-            if (!page.events().isEmpty() || !page.more()) {
+            if (!page.events().isEmpty()) {
+                return lossDespiteItsDate(shard, page.events().getFirst(), unknown);
+            } else if (!page.more()) {
                 return null;
             }
             after = page.through();
         }
         return unknown + " (the search took too long)";
+    }
+
+    /** A fast clock may have dated the event, and expiry does not go by that date. */
+    private @Nullable String lossDespiteItsDate(int shard, StoredEvent first, String unknown) {
+        OptionalLong through = new RuleCalls(client).olderThan(topology, shard, Duration.ofSeconds(seconds));
+        if (through.isEmpty()) {
+            return unknown + " (most of its members do not answer)";
+        }
+        return first.index() <= through.getAsLong()
+                ? "the stream " + first.stream() + " has an event that is older than its date says"
+                : null;
     }
 }

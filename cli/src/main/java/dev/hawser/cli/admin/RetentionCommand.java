@@ -74,7 +74,8 @@ public abstract class RetentionCommand extends RuleCommand {
             RuleCalls.Ordered ordered = ordered(admin);
             String loss = yes
                     ? null
-                    : new ExpiryPreview(admin.client(), ordered, prefix, seconds()).loss(admin.evidence().now());
+                    : new ExpiryPreview(admin.client(), admin.directory().topology(), ordered, prefix, seconds())
+                            .loss(admin.evidence().now());
             requireUsage(loss == null, "nothing was set, since " + loss + ". Events older than " + age(seconds())
                     + " would expire at once, and that cannot be undone; add --yes to go on");
             order(admin, ordered, new Change.SetRetention(tenant, prefix, seconds()));

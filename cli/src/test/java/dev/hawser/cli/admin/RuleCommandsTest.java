@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.admin.AdminClient;
 import dev.hawser.admin.RuleCalls;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Request;
 import dev.hawser.directory.records.Access;
 import dev.hawser.protocol.log.RulesInForce;
 import dev.hawser.testkit.KnownBug;
@@ -157,6 +158,21 @@ class RuleCommandsTest {
         cluster.ok("stream erase tidy s --yes");
         assertEquals(List.of(),
                 cluster.ok("credential list tidy").out().lines().filter(line -> line.contains("+erase")).toList());
+    }
+
+    /** The nodes take every age for a millisecond, as if a fast clock had dated the event. */
+    @Test
+    void anEventThatIsOlderThanItsDateSaysNeedsTheConfirmationToo(@TempDir Path dir) throws Exception {
+        try (var skewed = new OperatedCluster(dir, 1, 1, Map.of())) {
+            skewed.ok("archive set " + dir.resolve("archive"));
+            skewed.ok("tenant create acme");
+            assertEquals(0, skewed.run(skewed.profile, "{}".getBytes(StandardCharsets.UTF_8), "append acme s").exit());
+            skewed.ok("retention set acme --prefix other --max-age 1s");
+            skewed.replace(1, RuleCalls.OLDER_THAN, honest -> (credential, call) -> honest.call(credential,
+                    new Request.Call(call.key(), call.operation(), new WireWriter().number(0).number(1).toBytes())));
+            skewed.await("the shard has marked the event", () -> skewed.running(1).engine().olderThan(0, 1).join() > 0);
+            assertTrue(skewed.run("retention set acme --prefix s --max-age 1d").err().contains("older than its date"));
+        }
     }
 
     /** It reads the list as the command of level 3 does, which knows seven kinds of credential. */

@@ -41,7 +41,7 @@ public final class Stopwatches {
     }
 
     /** The last index that is known to be so old, by the shard's time marks or by its stopwatch, or 0. */
-    long olderThan(long ageMillis, HostedShard shard) {
+    public long olderThan(long ageMillis, HostedShard shard) {
         Rulings rulings = loop.store.rulings(shard.id);
         Stopwatch stopwatch = rulings.stopwatch();
         return Math.max(rulings.times().committedBy(loop.platform.wallMillis() - ageMillis),

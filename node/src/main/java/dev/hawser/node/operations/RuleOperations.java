@@ -26,6 +26,7 @@ final class RuleOperations {
                 operations.onceCurrent((_, call) -> rules.ordered(call.body())));
         operations.registerForAdmins(RuleCalls.IN_FORCE,
                 operations.onceCurrent((_, call) -> rules.inForce(call.body())));
+        operations.registerForAdmins(RuleCalls.OLDER_THAN, (_, call) -> rules.olderThan(new WireReader(call.body())));
     }
 
     private Reply ordered(byte[] request) {
@@ -52,6 +53,13 @@ final class RuleOperations {
             }
             throw failure;
         }
+    }
+
+    private Reply olderThan(WireReader in) throws InterruptedException {
+        int shard = in.smallNumber();
+        ProofOperations.fromMajority(shard, engine.freshCommit(shard));
+        return new Reply.Result(new WireWriter()
+                .number(ProofOperations.fromMajority(shard, engine.olderThan(shard, in.number()))).toBytes());
     }
 
     private Tenant readTenant(WireReader in) {
