@@ -4,15 +4,20 @@ import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
 import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.checks.GoneIsGone;
 import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
+import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -102,11 +107,29 @@ public final class Purger {
             } else if (tries == TRIES) {
                 throw new Violation("progress", "the cluster is not purged: " + trouble);
             }
-            if (trouble.contains("there is a hold") && !world.history.directory().eras().all().isEmpty()) {
+            if (trouble.contains("there is a hold")) {
+                if (!hasLostHistory()) {
+                    throw new Violation("progress", "no history was lost, and yet: " + trouble);
+                }
                 releaseHolds();
             }
             world.scheduler.run(SECOND);
         }
+    }
+
+    /** Whether the store has the chain of a volume that ends at an entry which its shard's log lacks. */
+    private boolean hasLostHistory() {
+        Map<String, byte[]> objects = ((MemoryStore) world.archive.faultless()).objects();
+        return objects.entrySet().stream().filter(object -> object.getKey().matches("shards/\\d+/\\w+-0"))
+                .anyMatch(chain -> {
+                    ChainPage.Link last = null;
+                    for (WireReader in = new WireReader(chain.getValue()); in.hasMore();) {
+                        last = ChainPage.read(world.cluster(), in).links().getLast();
+                    }
+                    LogPosition end = Objects.requireNonNull(last).position();
+                    List<History.Fact> log = world.history.log(last.header().shard());
+                    return end.index() > log.size() || !log.get((int) end.index() - 1).entry.position().equals(end);
+                });
     }
 
     /** As the manual says, for what a restore may have given up. */

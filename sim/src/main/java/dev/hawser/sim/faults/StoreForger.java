@@ -6,15 +6,20 @@ import dev.hawser.archive.catalog.DirectoryTree;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.directory.Directory;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.KeyCertificate;
+import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.crypto.Signer;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.Checkpoint;
+import dev.hawser.protocol.quorum.CheckpointBody;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.World;
@@ -94,8 +99,35 @@ public final class StoreForger {
         ArchiveStatement statement = new ArchiveStatement(shard, afterAMove ? UNKNOWN : generation, newest.base(),
                 new LogPosition(newest.end().term(), newest.end().index() + 1_000_000, newest.base()),
                 newest.previous());
-        Hash digest = statement.digest(world.cluster());
-        List<Integer> members = Objects.requireNonNull(directory.voters(shard, generation));
+        var certificate = new ArchiveCertificate(statement,
+                seals(shard, thief, afterAMove, statement.digest(world.cluster())));
+        marks.add(Catalog.mark(certificate.write(new WireWriter()).toBytes()));
+        catalog().put(certificate, dice);
+    }
+
+    /** A delta that goes on from the archive's directory with its last entry again. It is sealed as a certificate would be. */
+    public void delta(Thief thief, boolean afterAMove) {
+        List<Delta> archived = new DirectoryTree(catalog(), world.keys.genesis(), (_, _) -> true).branches().getFirst()
+                .deltas();
+        if (archived.isEmpty()) {
+            return;
+        }
+        Entry last = archived.getLast().entries().getLast();
+        Entry next = new Entry(world.cluster(), Shards.DIRECTORY, last.position().term(), last.index() + 1, last.hash(),
+                last.body());
+        CheckpointBody body = new CheckpointBody(Shards.DIRECTORY, next.position(),
+                afterAMove ? UNKNOWN : world.history.directory().settledGeneration(Shards.DIRECTORY));
+        WireWriter out = new WireWriter();
+        new Delta(List.of(next),
+                new Checkpoint(body, seals(Shards.DIRECTORY, thief, afterAMove, body.digest(world.cluster()))))
+                .write(out);
+        marks.add(Catalog.mark(List.of(out.toBytes())));
+        catalog().putDirectory(next.index(), next.index(), List.of(out.toBytes()), dice);
+    }
+
+    private List<Seal> seals(int shard, Thief thief, boolean afterAMove, Hash digest) {
+        Directory directory = world.history.directory();
+        List<Integer> members = Objects.requireNonNull(directory.voters(shard, directory.settledGeneration(shard)));
         Stream<Signer> signers = switch (thief) {
             case NOBODY -> members.stream().map(node -> {
                 SigningKey key = SigningKey.generate(dice);
@@ -108,9 +140,7 @@ public final class StoreForger {
             case RETIRED -> (afterAMove ? Stream.of(UNKNOWN) : members.stream())
                     .map(node -> world.keys.signer(node, KeyRank.of(0, 1)));
         };
-        var certificate = new ArchiveCertificate(statement, signers.map(signer -> signer.seal(digest)).toList());
-        marks.add(Catalog.mark(certificate.write(new WireWriter()).toBytes()));
-        catalog().put(certificate, dice);
+        return signers.map(signer -> signer.seal(digest)).toList();
     }
 
     /** The record of a put-back that gave up the whole shard. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.DirectoryTree;
 import dev.hawser.protocol.Shards;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.faults.StoreForger;
@@ -33,6 +34,8 @@ class ForgedObjectsTest {
             StoreForger forger = new StoreForger(s.world, s.world.dice);
             forger.certificate(0, thief, true);
             forger.certificate(0, thief, false);
+            forger.delta(thief, true);
+            forger.delta(thief, false);
             forger.recovery(0, thief);
             forger.recovery(Shards.DIRECTORY, thief);
             s.nodes.forEach(Machine::start);
@@ -40,6 +43,10 @@ class ForgedObjectsTest {
             assertTrue(s.nodes.stream().flatMap(node -> node.boot().alarms().stream())
                     .anyMatch(alarm -> alarm.contains("lost or changed an object")));
             assertEquals(List.of(), new Salvager(s.world, s.operator).archived(new Catalog(s.world.archive, 0), 0));
+            archivist.flushAll();
+            assertEquals(List.of(s.world.history.directory().position()),
+                    new DirectoryTree(new Catalog(s.world.archive, 0), s.world.keys.genesis(), (_, _) -> true)
+                            .branches().stream().map(branch -> branch.directory().position()).toList());
         });
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hawser.api.Reply;
@@ -16,6 +17,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old machines and first bundles that turn up after a restore. */
 class RestoredClusterTest {
@@ -60,6 +63,23 @@ class RestoredClusterTest {
             var _ = s.leader(Archiving.members(s)).boot().engine().archiveFlush(0);
             s.never(20 * SECOND, "it uploads", () -> Archiving.objects(s).keySet().stream()
                     .anyMatch(name -> name.startsWith("shards/") && !before.contains(name)));
+        });
+    }
+
+    /** The new cluster's purge may have deleted it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesItsScrubWriteAnObjectAgain(boolean isReplaced) {
+        Map<String, byte[]> restored = isReplaced ? objectsOfARestore() : Map.of();
+        play((s, _) -> {
+            s.endChecks();
+            s.run(3 * SECOND);
+            List<String> bodies = Archiving.objects(s).keySet().stream().filter(name -> name.matches("shards/0/\\w+-1"))
+                    .toList();
+            Archiving.objects(s).putAll(restored);
+            bodies.forEach(Archiving.objects(s)::remove);
+            s.run(130 * SECOND);
+            assertEquals(!isReplaced, bodies.stream().anyMatch(Archiving.objects(s)::containsKey));
         });
     }
 

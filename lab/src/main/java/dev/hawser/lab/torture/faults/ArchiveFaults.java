@@ -1,6 +1,7 @@
 package dev.hawser.lab.torture.faults;
 
 import dev.hawser.cli.InProcess;
+import dev.hawser.cli.Main;
 import dev.hawser.lab.torture.rig.S3Front;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,11 +11,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** Makes nodes archive and trim, and makes their store fail and lie. Every object is put back afterwards. */
 final class ArchiveFaults {
     private static final int MOST_OBJECTS = 2000;
     private static final int MANY_VOLUMES = 300;
+    private static final int LATEST_KILL_MILLIS = 10_000;
     private static final String[] FLUSH = {"archive", "flush", "--timeout", "100"};
 
     private ArchiveFaults() {}
@@ -25,10 +28,28 @@ final class ArchiveFaults {
 
     /** A fault beside it may put an old disk back, so then nothing is searched. */
     static void purge(Step step) throws IOException, InterruptedException {
+        if (step.random.nextBoolean()) {
+            killPurge(step);
+        }
         long start = step.recorder.now();
         step.operate("archive", "purge", "--timeout", "100");
         if (step.alone) {
             Objects.requireNonNull(step.workload.remover()).search(step.rig.foldersWithEvents(), start);
+        }
+    }
+
+    private static void killPurge(Step step) throws IOException, InterruptedException {
+        Process purge = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"),
+                Main.class.getName(), "archive", "purge", "--profile", step.rig.cluster.adminProfile().toString())
+                .redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+        try {
+            int millis = step.random.nextInt(LATEST_KILL_MILLIS);
+            step.note(purge.waitFor(millis, TimeUnit.MILLISECONDS)
+                    ? "a first purge exited with " + purge.exitValue()
+                    : "a first purge was killed after " + millis + " ms");
+        } finally {
+            purge.destroyForcibly().waitFor();
         }
     }
 
