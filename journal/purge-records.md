@@ -65,4 +65,6 @@ Below level 5 the command refuses, and nothing is listed as gone.
 
 - A request that a node has sent whole and then given up can still land in a bucket afterwards. The list then says `hidden`, and the next purge deletes it.
 - A purge does not hear from a removed node. That ends its upload by itself, once it has been paused for 5 s or finds that it no longer leads.
+- A forged mark counts for a base that an earlier release swept, until the shard's first purge at level 5. That release's purge left only that mark before it deleted, so the two stores are the same, byte for byte. Believing it stops repairs and recoveries from before the sweep. Doubting it could bring purged events back.
+- An object that the purge does not know, under a shard's folders, keeps its removals from being gone until it is deleted. Nothing can show that it holds no removed event, or that it is nobody's only copy.
 - In a folder, an overtaken purge writes a hidden file before it finds its name taken. If it is killed just then, that stays until the next purge.

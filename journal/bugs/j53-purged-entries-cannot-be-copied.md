@@ -3,5 +3,7 @@
 - **Found by.** The model that built the purge.
 - **How it shows.** A member misses a purge. Before it has caught up, another is removed by force. The shard needs the first, and stays down.
 - **Cause.** The removed node signed the base, so nothing proves it, and no majority can seal a checkpoint. The leader would then copy the entries out of the archive, but a log takes no stub.
-- **Not tried.** The member could follow the hash chain from its own last entry to the base's end through the editions, and take the base on that proof. Or a purge could wait for every member, which would let one dead node keep all bytes in the store.
+- **Why the base cannot be taken.** Its only signer in force is the leader, and one member may lie. The hash chain would prove the base's end, but not its index or its heads.
+  The member cannot make those again, since they have the purged ids' keys and the hashes of pages that are gone. A forged head could hide a stream, or undo an erasure.
+- **What a fix would take.** Logs that hold stubs, in the wire's entries, the store and its index. Or a purge that waits for every member, which would let one dead node keep all bytes in the store. Neither was built.
 - **Test.** `PurgeRecordsTest.aMemberThatMissedThePurgeCatchesUpThoughNoBaseCanBeProved`, expected to fail.

@@ -20,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  * What a purge has left of a shard's objects. A {@link PurgeRecord} has its digest, so whoever looks later can tell what has been put back.
  *
  * @param term of the last swept entry, or 0
+ * @param clearedBefore the heads of every base that ends before this entry are among the old tables
  * @param attempts of the chain's volumes, each with the number of its objects
  * @param oldTables those of their objects that have been deleted for good
  * @param editions the one that stands for each replaced original
  */
-record Manifest(long term, Map<Long, Integer> attempts, Set<ObjectId> oldTables, Map<ObjectId, ObjectId> editions) {
+record Manifest(long term, long clearedBefore, Map<Long, Integer> attempts, Set<ObjectId> oldTables,
+        Map<ObjectId, ObjectId> editions) {
     /** No edition has this number. It stands for an object that the store has lost, which must be purged if it comes back. */
     static final long LOST = 1;
     private static final String PREFIX = "manifest-";
@@ -37,7 +39,7 @@ record Manifest(long term, Map<Long, Integer> attempts, Set<ObjectId> oldTables,
     }
 
     private static Manifest read(WireReader in) {
-        return new Manifest(in.number(),
+        return new Manifest(in.number(), in.number(),
                 in.list(Integer.MAX_VALUE, from -> Map.entry(from.i64(), from.smallNumber())).stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
                 Set.copyOf(in.list(Integer.MAX_VALUE, ObjectId::read)),
@@ -46,7 +48,7 @@ record Manifest(long term, Map<Long, Integer> attempts, Set<ObjectId> oldTables,
     }
 
     byte[] toBytes() {
-        return new WireWriter().number(term)
+        return new WireWriter().number(term).number(clearedBefore)
                 .list(List.copyOf(new TreeMap<>(attempts).entrySet()),
                         (each, to) -> to.i64(each.getKey()).number(each.getValue()))
                 .list(sorted(oldTables), ObjectId::write)

@@ -3,6 +3,7 @@ package dev.hawser.archive.purge;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
+import dev.hawser.archive.shard.IndexedVolume;
 import dev.hawser.archive.shard.StreamHead;
 import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.store.StoreException;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a purge has to do in one shard, as it follows from the chain of bases under a certified one. */
 final class PurgePlan {
-    /** A volume, and those of its objects that may hold removed events. */
-    record Target(Hash base, long first, List<ObjectId> originals) {}
+    /** A volume, and those of its objects that may hold removed events. The base has it in its index. */
+    record Target(Hash indexed, long first, long last, List<ObjectId> originals) {}
 
     /** The entries from one index through another. */
     private record Reach(long first, long last) {
@@ -39,7 +40,7 @@ final class PurgePlan {
     }
 
     /** @param covered those of its objects that the removals since the last finished purge may cover */
-    private record Volume(Hash base, long first, List<ObjectId> originals, Set<ObjectId> covered) {}
+    private record Volume(Hash indexed, long first, long last, List<ObjectId> originals, Set<ObjectId> covered) {}
 
     private final List<Volume> volumes = new ArrayList<>();
     /** The names of the objects with the heads from before the sweep, and with the index of level 4. */
@@ -58,14 +59,17 @@ final class PurgePlan {
     private @Nullable Base swept;
     private @Nullable String lostBase;
     private boolean isIncomplete;
+    private long clearedBefore;
 
     /**
      * @param through the end of a swept base, or 0 to plan no change to the chain
      * @param done how far an earlier purge's work is taken over
+     * @param cleared see {@link Manifest#clearedBefore}
      */
-    PurgePlan(ShardObjects objects, PageReader heads, Base newest, long through, long done) {
+    PurgePlan(ShardObjects objects, PageReader heads, Base newest, long through, long done, long cleared) {
         this.objects = objects;
         this.heads = heads;
+        clearedBefore = through;
         hasRecords = newest.rulings().hasPurges();
         for (Base base = newest; base != null;) {
             Base before = before(base, through);
@@ -87,15 +91,10 @@ final class PurgePlan {
                 if (base.end().index() > done && base.rulings().lastRemoval() >= first) {
                     addRemovals(base, swept);
                 }
-                addVolume(base, first);
+                addVolume(base, first, newest);
             }
             if (lostBase != null) {
-                ArchiveAudit.attemptsThrough(newest, heads, first - 1)
-                        .forEach(attempt -> attempts.putIfAbsent(attempt, Integer.MAX_VALUE));
-                long lastRemoval = base.rulings().lastRemoval();
-                // Those volumes may have removals of their own, unless an earlier purge has seen to them.
-                isIncomplete = through > 0 && (Math.min(lastRemoval, first - 1) > done
-                        || reaches.values().stream().anyMatch(reach -> reach.first < first));
+                addUnproved(newest, first - 1, Math.min(base.rulings().lastRemoval(), first - 1) > done, cleared);
             }
             base = before;
         }
@@ -104,7 +103,32 @@ final class PurgePlan {
         }
     }
 
-    /** Null for the first, and for one that is damaged: nothing then proves the bases before it, so their volumes are left alone. */
+    /**
+     * The volumes through a damaged base's. The index has their bodies, but only their bases say which objects are heads.
+     *
+     * @param mayHaveRemovals that no earlier purge has seen to
+     */
+    private void addUnproved(Base newest, long end, boolean mayHaveRemovals, long cleared) {
+        List<IndexedVolume> older = IndexedVolume.through(newest, heads, end);
+        older.forEach(volume -> attempts.putIfAbsent(volume.attempt(), Integer.MAX_VALUE));
+        if (swept == null) {
+            return;
+        }
+        for (IndexedVolume volume : older.reversed()) {
+            Map<ObjectId, Boolean> bodies = volume.bodies(newest, heads, reaching(volume.first(), volume.last()));
+            volumes.add(new Volume(newest.digest(), volume.first(), volume.last(), List.copyOf(bodies.keySet()),
+                    bodies.entrySet().stream().filter(Map.Entry::getValue).map(Map.Entry::getKey)
+                            .collect(Collectors.toSet())));
+        }
+        clearedBefore = end < cleared ? clearedBefore : cleared;
+        isIncomplete = mayHaveRemovals || (end >= cleared && !reaching(1, end).isEmpty());
+    }
+
+    long clearedBefore() {
+        return clearedBefore;
+    }
+
+    /** Null for the first, and for one that is damaged: nothing then proves the bases before it. */
     private @Nullable Base before(Base base, long through) {
         try {
             return ArchiveAudit.before(objects, base);
@@ -149,11 +173,16 @@ final class PurgePlan {
         }
     }
 
-    private void addVolume(Base base, long first) {
-        StoredVolume volume = StoredVolume.of(base);
-        Set<Id128> tenants = reaches.entrySet().stream()
-                .filter(each -> each.getValue().first <= base.end().index() && each.getValue().last >= first)
+    /** The tenants whose removals may cover some of these entries. */
+    private Set<Id128> reaching(long first, long last) {
+        return reaches.entrySet().stream()
+                .filter(each -> each.getValue().first <= last && each.getValue().last >= first)
                 .map(Map.Entry::getKey).collect(Collectors.toSet());
+    }
+
+    private void addVolume(Base base, long first, Base newest) {
+        StoredVolume volume = StoredVolume.of(base);
+        Set<Id128> tenants = reaching(first, base.end().index());
         List<Id128> owners = volume.isByTenant() ? volume.owners() : List.of(Id128.ZERO);
         List<ObjectId> originals = new ArrayList<>();
         Set<ObjectId> covered = new HashSet<>();
@@ -164,13 +193,13 @@ final class PurgePlan {
                 covered.add(object);
             }
         }
-        volumes.add(new Volume(base.digest(), first, originals, covered));
+        volumes.add(new Volume(base.indexedBeside(newest).digest(), first, base.end().index(), originals, covered));
     }
 
     /** @param isUnsettled whether an object needs purging whatever the newer removals cover */
     List<Target> targets(Predicate<ObjectId> isUnsettled) {
         return volumes.stream()
-                .map(volume -> new Target(volume.base, volume.first,
+                .map(volume -> new Target(volume.indexed, volume.first, volume.last,
                         volume.originals.stream().filter(isUnsettled.or(volume.covered::contains)).toList()))
                 .filter(target -> !target.originals.isEmpty()).toList();
     }

@@ -112,7 +112,8 @@ public final class ShardPurge {
             PurgeRecord gone = newest.rulings().purge(PurgeRecord.Stage.GONE);
             Manifest manifest = gone == null ? null : Manifest.fetch(objects, gone);
             editions.putAll(manifest == null ? Map.of() : manifest.editions());
-            plan = new PurgePlan(objects, heads, newest, through, gone == null || manifest == null ? 0 : gone.swept());
+            plan = new PurgePlan(objects, heads, newest, through, gone == null || manifest == null ? 0 : gone.swept(),
+                    manifest == null ? 0 : manifest.clearedBefore());
             oldTables.addAll(manifest == null ? Set.of() : manifest.oldTables());
             plan.oldTables.forEach(name -> oldTables.add(Objects.requireNonNull(objects.parse(name))));
             strayNames = listed.all().filter(copy -> plan.isStray(copy.name()) || copy.isUnfinished())
@@ -163,7 +164,8 @@ public final class ShardPurge {
             for (PurgePlan.Target target : plan.targets(original -> isUnsettled(original, present))) {
                 try {
                     rewrite(target, present, () -> new ObjectPurge(objects, shredder,
-                            new VolumeContents(objects, objects.base(target.base()), target.first(), newest, verifies),
+                            new VolumeContents(objects, objects.base(target.indexed()), target.first(), target.last(),
+                                    verifies),
                             new ArchivedRemovals(Objects.requireNonNull(swept), heads), through, id,
                             requireNotOvertaken));
                 } catch (StoreException failure) {
@@ -224,7 +226,8 @@ public final class ShardPurge {
         /** Looks at the store afresh, and throws unless it can account for all that is there. */
         public PurgeRecord gone(Hash place) {
             Base swept = plan.swept();
-            Manifest left = new Manifest(swept == null ? 0 : swept.end().term(), plan.attempts, oldTables, editions);
+            Manifest left = new Manifest(swept == null ? 0 : swept.end().term(), plan.clearedBefore(), plan.attempts,
+                    oldTables, editions);
             Set<String> deleted = Set.copyOf(strayNames);
             // A node may be uploading, but only what is from after its wipe. An overtaken purge writes a file before it finds the name taken.
             new LastLook(objects, through, left).require(Inventory.take(objects, shredder).all()

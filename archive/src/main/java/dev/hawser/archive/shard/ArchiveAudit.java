@@ -1,6 +1,5 @@
 package dev.hawser.archive.shard;
 
-import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.VolumeBuffer;
@@ -45,11 +44,6 @@ public final class ArchiveAudit {
 
     public static @Nullable Base before(ShardObjects objects, Base base) {
         return base.previous().equals(Hash.ZERO) ? null : objects.base(base.previous());
-    }
-
-    /** The attempts of the volumes through an entry, and perhaps of the next, by a later base's index and not by their own bases. */
-    public static Set<Long> attemptsThrough(Base later, PageReader pages, long last) {
-        return new IndexTables(later.index(), pages).attemptsThrough(last);
     }
 
     public static long firstAfter(@Nullable Base previous) {

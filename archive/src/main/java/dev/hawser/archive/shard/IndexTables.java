@@ -11,9 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A base's index. An entry's rows are all in the one table whose range has it. */
@@ -49,12 +47,11 @@ record IndexTables(List<Table> tables, PageReader pages) {
                 .filter(row -> Arrays.compareUnsigned(row.key(), last) < 0).map(row -> PageRow.decode(row.value()));
     }
 
-    /** Those of the volumes through an entry, and perhaps of the next. */
-    Set<Long> attemptsThrough(long last) {
+    /** The pages of the chain, or the stretches in log order, that end from one entry through another. */
+    Stream<Row> pagesBetween(long first, long last) {
         return Stream.<LongFunction<byte[]>>of(Keys::stretch, Keys::chain)
-                .flatMap(key -> rows(1, last, key.apply(1), key.apply(last))
-                        .filter(row -> row.key()[0] == key.apply(1)[0]))
-                .map(row -> row.page().object().attempt()).collect(Collectors.toSet());
+                .flatMap(key -> rows(first, last, key.apply(first), key.apply(last))
+                        .filter(row -> row.key()[0] == key.apply(first)[0] && Keys.lastIndexOf(row.key()) <= last));
     }
 
     /** As {@link ArchivedLog#skipTo}, for a tenant whose last entry is {@code last}. */

@@ -33,8 +33,9 @@ final class Keys {
         return ByteBuffer.allocate(1 + Long.BYTES).put(STRETCH).putLong(lastIndex).array();
     }
 
-    static long lastIndexOf(byte[] stretchKey) {
-        return ByteBuffer.wrap(stretchKey).getLong(1);
+    /** Of a stretch's key, or a chain page's. */
+    static long lastIndexOf(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(1);
     }
 
     /** To the page of {@link Slots} that ends at this index. */
@@ -90,8 +91,17 @@ final class Keys {
 
     /** Null unless it is a key from {@link #tenant}. */
     static @Nullable Id128 tenantOf(byte[] key) {
+        return idUnder(TENANT, key);
+    }
+
+    /** Null unless it is a key from {@link #name}. */
+    static @Nullable Id128 tenantOfName(byte[] key) {
+        return idUnder(NAME, key);
+    }
+
+    private static @Nullable Id128 idUnder(byte kind, byte[] key) {
         ByteBuffer bytes = ByteBuffer.wrap(key);
-        return bytes.get() == TENANT ? new Id128(bytes.getLong(), bytes.getLong()) : null;
+        return bytes.get() == kind ? new Id128(bytes.getLong(), bytes.getLong()) : null;
     }
 
     static boolean isHead(byte[] key) {

@@ -25,7 +25,8 @@ final class PurgedVolume {
             BiPredicate<Seal, Hash> verifies) {
         PageReader pages = new PageReader(objects.shard(), objects, PageReader.cacheForScans(4));
         Coverage removals = new ArchivedRemovals(newest, pages);
-        VolumeContents contents = new VolumeContents(objects, base, first, newest, verifies);
+        VolumeContents contents = new VolumeContents(objects, base.indexedBeside(newest), first, base.end().index(),
+                verifies);
         List<Runnable> checks = new ArrayList<>();
         contents.originals().forEach(object -> checks.add(() -> contents.require(object, removals)));
         TenantLayout layout = base.layout();

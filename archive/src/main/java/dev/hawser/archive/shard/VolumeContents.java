@@ -5,6 +5,7 @@ import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.table.Row;
 import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.archive.volume.LogOrderVolume;
 import dev.hawser.archive.volume.PurgedPage;
@@ -56,17 +57,15 @@ public final class VolumeContents {
     /**
      * Reads the volume's chain from the store.
      *
-     * @param first its first entry
-     * @param later this base or a later one, whose index serves if a purge may have deleted its own
+     * @param indexed its own base or a later one
+     * @param first and {@code last}: its entries
      */
-    public VolumeContents(ShardObjects objects, Base base, long first, Base later, BiPredicate<Seal, Hash> verifies) {
+    public VolumeContents(ShardObjects objects, Base indexed, long first, long last, BiPredicate<Seal, Hash> verifies) {
         this.objects = objects;
         this.verifies = verifies;
-        byTenant = base.isByTenant();
+        byTenant = first > indexed.logOrderThrough();
         PageReader pages = new PageReader(objects.shard(), objects, new PageCache(CACHE_BYTES));
-        (byTenant
-                ? byTenant(base, base.end().index() < later.blurredAt() ? later : base, pages)
-                : inLogOrder(base, first, pages))
+        (byTenant ? byTenant(new IndexTables(indexed.index(), pages), first, last) : inLogOrder(indexed, first, pages))
                 .forEach(page -> byObject.computeIfAbsent(page.place.object(), _ -> new ArrayList<>()).add(page));
     }
 
@@ -79,12 +78,14 @@ public final class VolumeContents {
         return links;
     }
 
-    private List<Expected> byTenant(Base base, Base indexed, PageReader pages) {
-        List<Expected> expected = new IndexTables(indexed.index(), pages).pagesOfVolume(base.end().index())
+    private List<Expected> byTenant(IndexTables index, long first, long last) {
+        List<Expected> expected = index.pagesOfVolume(last)
                 .map(row -> new Expected(row.page(), new ArrayList<>())).toList();
-        for (ChainPage.Link link : links(objects, base)) {
+        List<PageRef> chain = index.pagesBetween(first, last).map(Row::page).toList();
+        for (ChainPage.Link link : objects.pages(chain).stream()
+                .flatMap(page -> ChainPage.read(objects.cluster(), new WireReader(page)).links().stream()).toList()) {
             if (link.seal() != null && !verifies.test(link.seal(), link.position().hash())) {
-                throw StoreException.wrong(objects.name(StoredVolume.of(base).id()), "a seal in it does not verify");
+                throw StoreException.wrong(objects.name(chain.getFirst().object()), "a seal in it does not verify");
             } else if (link.body() == null) {
                 expected.get(link.page()).entries.add(link.position());
             }

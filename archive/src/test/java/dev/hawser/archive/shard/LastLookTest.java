@@ -114,6 +114,28 @@ class LastLookTest {
         removing.audit();
     }
 
+    /** Then its heads are known to be gone, and the index has its volume and those before it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostBaseStopsNothingIfAPurgeHadBeenOverIt(boolean wasPurged) {
+        String lost = shard.objects.baseName(shard.base.previous());
+        shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "late", 1, new byte[9])));
+        removing.erase(0, "late");
+        if (wasPurged) {
+            removing.purge();
+        }
+        byte[] base = removing.stored.remove(lost);
+        assertNull(removing.purge().damage());
+
+        removing.removeOfEachScope();
+        assertEquals(wasPurged, removing.purge().damage() == null);
+        assertEquals(wasPurged, removing.leftOver().isEmpty());
+        removing.assertTheRestReads(shard.log());
+        removing.stored.put(lost, base);
+        removing.purge();
+        removing.assertPurged();
+    }
+
     @Test
     void eachObjectThatIsPutBackIsFoundAndTheNextPurgeDeletesIt() {
         removing.erase(1, "s5");

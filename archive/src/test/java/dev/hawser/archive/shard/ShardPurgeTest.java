@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.pages.Edition;
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.purge.LastLook;
 import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
@@ -71,7 +72,7 @@ class ShardPurgeTest {
             removing.assertPurged();
             removing.assertTheRestReads(new ArchivedLog(CLUSTER, shard.base, warm, warm));
             removing.assertTheRestReads(new ArchivedLog(CLUSTER, shard.base, warm, shard.pages(0)));
-            assertNotNull(removing.gone);
+            assertNull(LastLook.objection(shard.objects, removing.gone));
         }
         assertEquals(0, removing.purge().rewritten());
     }
@@ -185,7 +186,8 @@ class ShardPurgeTest {
         ObjectId edition = shard.objects.editions(new ObjectId(base.attempt(), 1)).getFirst();
         SortedMap<Integer, byte[]> forged = new TreeMap<>();
         new VolumeContents(
-                shard.objects, base, ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), shard.base,
+                shard.objects, base, ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)),
+                base.end().index(),
                 (_, _) -> true)
                 .read(edition, expired).forEach(page -> forged.put(page.offset(),
                         new PurgedPage(page.content().entries().stream()
@@ -265,7 +267,6 @@ class ShardPurgeTest {
             }
         };
         assertNotNull(removing.prepare(bad, shard.memory).apply(false).damage());
-        assertNull(removing.gone);
         removing.assertTheRestReads(shard.log());
 
         removing.purge();
@@ -278,7 +279,7 @@ class ShardPurgeTest {
         Base base = ArchiveAudit.before(shard.objects, shard.base);
         base = byTenant ? base : ArchiveAudit.before(shard.objects, base);
         VolumeContents contents = new VolumeContents(shard.objects, base,
-                ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), base, (_, _) -> true);
+                ArchiveAudit.firstAfter(ArchiveAudit.before(shard.objects, base)), base.end().index(), (_, _) -> true);
         ObjectId original = contents.originals().getFirst();
         long victim = base.end().index();
         SortedMap<Integer, byte[]> forged = new TreeMap<>();
@@ -394,7 +395,6 @@ class ShardPurgeTest {
         assertTrue(removing.purge().hasOtherHistory());
         assertTrue(other.layout().objects().stream()
                 .allMatch(object -> removing.stored.containsKey(shard.objects.name(object.object()))));
-        assertNull(removing.gone);
 
         assertFalse(removing.prepare(shard.memory, shard.memory).apply(true).hasOtherHistory());
         removing.assertPurged();

@@ -93,6 +93,11 @@ public record Base(int shard, Hash previous, long attempt, int volumeBytes, LogP
         return layout == null ? 0 : layout.blurredAt();
     }
 
+    /** The base whose index has this one's volume, however far a purge that goes by a later one has come. */
+    public Base indexedBeside(Base later) {
+        return isByTenant() && end.index() < later.blurredAt() ? later : this;
+    }
+
     /** Those of its objects that a purge deletes if it goes by a later base. */
     public List<PageRef> outdatedBy(Base later) {
         if (layout != null && end.index() < later.blurredAt()) {

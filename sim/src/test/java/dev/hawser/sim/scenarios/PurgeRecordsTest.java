@@ -38,7 +38,6 @@ import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -188,21 +187,10 @@ class PurgeRecordsTest {
 
     @Test
     void anOldDiskWritesNothingBackThoughTheStoreHasLostTheMark() {
-        playErased(s -> {
-            long through = s.replica(s.c).log().archived().through();
-            s.c.kill();
+        playErased(s -> PurgesTest.assertThatAnOldDiskWritesNothingBack(s, () -> {
             assertNotNull(purge(s, STEADILY));
             Archiving.objects(s).keySet().removeIf(name -> name.contains("/begun/"));
-            s.world.archive.hide(name -> name.matches("purged/0/\\w+-1/.*"));
-            s.isolate(s.c);
-            s.c.start();
-            s.run(SECOND);
-            var _ = s.c.boot().engine().wipe(Map.of(0, through));
-            s.run(60 * SECOND);
-            assertEquals(List.of(), markedObjects(s));
-            s.world.archive.heal();
-            s.network.heal();
-        });
+        }));
     }
 
     /** Only the leader and the removed node have signed the base, and no log takes an entry that lacks its events. */
@@ -277,7 +265,7 @@ class PurgeRecordsTest {
                 .findFirst().orElseThrow().statement().base());
     }
 
-    private static PurgeProgress progress(Stage s) {
+    static PurgeProgress progress(Stage s) {
         CompletableFuture<PurgeProgress> answer = s.leader(s.nodes).boot().engine().purgeProgress(0);
         s.until("it answers", answer::isDone);
         return answer.join();

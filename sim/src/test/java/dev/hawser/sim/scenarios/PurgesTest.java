@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
@@ -23,6 +24,7 @@ import dev.hawser.archive.pages.Edition;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.archive.shard.VolumeContents;
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.engine.archive.Archiver;
@@ -35,8 +37,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A purge takes out of the store what was removed, and never the only copy of anything else. */
 class PurgesTest {
@@ -56,6 +62,46 @@ class PurgesTest {
             assertReads(s, 1);
 
             assertNull(WipesTest.purge(purge, newest));
+            assertEquals(List.of(), markedObjects(s));
+            assertReads(s, 1);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LOST_WRITE", "BAD_WRITE"})
+    void nothingIsGoneOrDeletedForAnEditionThatTheStoreLosesOrSpoils(FaultyStore.Fault fault) {
+        playWithNeighbour(s -> {
+            new Removing(s).erase(Stage.STREAM);
+            assertNotNull(PurgeRecordsTest.purge(s,
+                    (_, step) -> s.world.archive.set(fault, step.matches("put " + EDITION) ? 1 : 0)));
+            s.world.archive.heal();
+            assertEquals(0, PurgeRecordsTest.progress(s).gone());
+            assertReads(s, 1);
+
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            assertEquals(List.of(), markedObjects(s));
+            assertReads(s, 1);
+        });
+    }
+
+    /** The shard gets a new member, who copies a log that is not yet wiped. */
+    @ParameterizedTest
+    @ValueSource(strings = {"archive A_SWEPT_VOLUME", "wipe", "settle", "delete .*", "commit .*GONE.*"})
+    void aMoveThatBeginsBeforeAnyStepLeavesNoCopy(String before) {
+        playWithNeighbour(s -> {
+            new Removing(s).erase(Stage.STREAM);
+            AtomicBoolean hasBegun = new AtomicBoolean();
+            String trouble = PurgeRecordsTest.purge(s, (command, step) -> {
+                if (step.matches(before) && !hasBegun.getAndSet(true)) {
+                    s.operator.move(0, Stage.ids(s.a, s.b, s.d));
+                    command.sleep(s.world.dice.nextLong(SECOND / 4));
+                }
+            });
+            assertTrue(hasBegun.get());
+            assertTrue(trouble != null || s.nodes.stream().noneMatch(WipesTest::hasMarker), "it is called gone");
+            s.untilMoved(s.a, s.b, s.d);
+            assertNull(trouble == null ? null : PurgeRecordsTest.purge(s, (_, _) -> {}));
+            assertTrue(s.nodes.stream().noneMatch(WipesTest::hasMarker));
             assertEquals(List.of(), markedObjects(s));
             assertReads(s, 1);
         });
@@ -83,7 +129,7 @@ class PurgesTest {
             ObjectId edition = objects(s).editions(new ObjectId(base.attempt(), 1)).getFirst();
             Coverage all = (_, _, _) -> Remains.DIGESTS;
             NavigableMap<Integer, byte[]> forged = new TreeMap<>();
-            new VolumeContents(objects(s), base, 1, base, (_, _) -> true).read(edition, all)
+            new VolumeContents(objects(s), base, 1, base.end().index(), (_, _) -> true).read(edition, all)
                     .forEach(page -> forged.put(page.offset(), page.content().stripped(all)));
             Archiving.objects(s).remove(objects(s).name(edition));
             objects(s).store().put(objects(s).name(edition), Edition.of(forged));
@@ -107,22 +153,26 @@ class PurgesTest {
         });
     }
 
+    /** With no record, the mark alone stops it. */
     @Test
     void aNodeWithAnOldLogDoesNotMakeUpForALostEdition() {
-        playWithNeighbour(s -> {
-            long through = s.replica(s.c).log().archived().through();
-            s.c.kill();
-            eraseAndPurge(s);
-            s.world.archive.hide(name -> name.matches(EDITION));
-            s.isolate(s.c);
-            s.c.start();
-            s.run(SECOND);
-            var _ = s.c.boot().engine().wipe(Map.of(0, through));
-            s.run(60 * SECOND);
-            assertEquals(List.of(), markedObjects(s));
-            s.world.archive.heal();
-            s.network.heal();
-        });
+        playWithNeighbour(s -> assertThatAnOldDiskWritesNothingBack(s, () -> eraseAndPurge(s)));
+    }
+
+    /** C misses the purge, and is then asked to read back a volume whose edition the store has lost. */
+    static void assertThatAnOldDiskWritesNothingBack(Stage s, Runnable purge) {
+        long through = s.replica(s.c).log().archived().through();
+        s.c.kill();
+        purge.run();
+        s.world.archive.hide(name -> name.matches(EDITION));
+        s.isolate(s.c);
+        s.c.start();
+        s.run(SECOND);
+        var _ = s.c.boot().engine().wipe(Map.of(0, through));
+        s.run(60 * SECOND);
+        assertEquals(List.of(), markedObjects(s));
+        s.world.archive.heal();
+        s.network.heal();
     }
 
     /** Its one event shares a page with the marked stream's. */

@@ -307,7 +307,7 @@ class WipesTest {
         return node.boot().store().trims().goneThrough(0) >= through;
     }
 
-    private static boolean hasMarker(Machine node) {
+    static boolean hasMarker(Machine node) {
         return node.disk.names().stream()
                 .anyMatch(name -> new String(node.disk.contents(name), ISO_8859_1).contains(MARKER));
     }
