@@ -12,6 +12,6 @@
   Model testers then found that a rebuilt cluster's shards still served, and that a restore's bundles could be used twice. A node with no tenant now halts at such an archive, and each era's shards are founded anew
   (`RestoredClusterTest.membersThatAreRebuiltFromItsBundlesWaitForARecovery`; planted as `restored-shard-is-founded-twice`).
 - **Below level 5** there is no record, and an upgraded cluster's shards do not wait for theirs. But only an earlier release founds such a cluster, so its shards began long ago. A blank replica there counts as lost if its shard has a tenant
-  when its node's copy is first confirmed (the same test at level 4; planted as `unrecorded-shard-begins-again`). A shard that truly never began, and got a tenant before most of its members started, then needs `--accept-loss`.
+  when its node's copy is first confirmed (the same test at level 4; planted as `unrecorded-shard-begins-again`). A shard that truly never began, and got a tenant before most of its members started, then needs `--accept-loss`, as a model tester showed with bundles of `66bfdd3c`. Its nodes see the same bytes as rebuilt ones, and the loss was worse.
   The simulator founded its lower levels with this build and with tenants at once, and met just that. Its operator now lets those shards begin first.
 - **Limits.** If the directory's first members are all rebuilt too, and reach no other node, they are a new cluster with no tenants: they see the same bytes as at the true first start.

@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.ShardSet;
@@ -55,13 +56,24 @@ final class OutdatedDirectory {
             return;
         }
         isSearching = true;
-        lane.run(Shards.DIRECTORY, Urgency.BLOCKING, searches.get(), () -> finding != Finding.LEVEL, found -> {
-            isSearching = false;
-            if (found != null) {
-                compared = copy;
-                conclude(found.isEmpty() ? Finding.LEVEL : Finding.BEHIND);
-            }
-        });
+        Supplier<@Nullable List<Sequels.Sequel>> search = searches.get();
+        lane.<Finding>run(Shards.DIRECTORY, Urgency.BLOCKING, () -> judge(search.get()), () -> finding != Finding.LEVEL,
+                found -> {
+                    isSearching = false;
+                    if (found != null) {
+                        compared = copy;
+                        conclude(found);
+                    }
+                });
+    }
+
+    /** Off the loop. No shard waits for the directory's other entries, such as the report that this node was away. */
+    private @Nullable Finding judge(@Nullable List<Sequels.Sequel> sequels) {
+        if (sequels == null) {
+            return null;
+        }
+        LaterOrders later = sequels.isEmpty() ? LaterOrders.NONE : LaterOrders.of(publisher.catalog(), loop.directory);
+        return later.protections().isEmpty() && later.damage().isEmpty() ? Finding.LEVEL : Finding.BEHIND;
     }
 
     /** A directory that serves has the last word, as over the record of a recovery that never took effect. */

@@ -13,7 +13,7 @@ public interface ArchiveComparison {
     /** Whether it does not stand because the store gives no answer. */
     boolean awaitsStore(Replica replica);
 
-    /** Whether it does not stand because its node's copy of the directory lacks what the archive has. */
+    /** Whether it does not stand because its node's copy of the directory lacks a revocation, a hold, a freeze or a deletion that the archive has. */
     boolean awaitsOrders(Replica replica);
 
     /** A peer stands only if the archive has nothing that its log lacks. So a longer log lacks nothing either. */

@@ -209,6 +209,24 @@ class PutBackTest {
         });
     }
 
+    @Test
+    void itWaitsForNoOtherEntryOfADirectoryThatStaysDown() {
+        Archiving.playArchived((s, _) -> {
+            List<Machine> directory = List.of(s.d, s.e, s.nodes.get(5));
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            List<Machine> members = Archiving.members(s);
+            members.forEach(Machine::cutPower);
+            s.operator.order(new Change.Remark("of no concern"));
+            s.run(10 * SECOND);
+            directory.forEach(Machine::cutPower);
+            members.forEach(Machine::start);
+            s.within(10 * SECOND, "it goes on", () -> s.anyLeads(s.a, s.b, s.c));
+            assertEquals(22, s.commit(members, s.newAppend()).version());
+            directory.forEach(Machine::start);
+        });
+    }
+
     /** See {@code journal/bugs/old-place-and-old-era-pass-for-current.md}. */
     @Test
     void wholeBundlesFromBeforeThereWasAnArchiveWait() {
@@ -239,7 +257,7 @@ class PutBackTest {
             leader.restoreKnownCopy(leader.disk.copy());
             s.world.archive.set(FaultyStore.Fault.DOWN, 1);
             s.nodes.forEach(Machine::start);
-            goOnWithoutArchive(s);
+            s.allBut(leader).forEach(node -> s.operator.goOnWithoutArchive(node.boot()));
             s.never(30 * SECOND, "the copy leads", () -> s.replica(leader).leads());
             s.endsDown();
         });
