@@ -19,7 +19,7 @@ record of those orders, and perhaps of events under those generations. Only an o
 
 That argument is older than set-aside files, and is no proof now. It shows only that the node cannot know which copy is true. `DirectoryRewind` gives up a copy and loses nothing: it logs the orders, and `LostMoves` sets the events aside.
 It could do the same when most of the directory's members, by the last entry that both copies share, serve another. But the true copy may be the node's own, with a revocation or a retirement that the others lost, and today's alarm is the only sign of that.
-So it would need to keep an alarm until an operator has seen those orders. This is not built.
+So it would need to keep an alarm until an operator has seen those orders. This is not built. It needs no new format: heartbeats already show each peer's position, and `giveUpDirectory` exists.
 
 `PinnedDirectoryTest.aNodeWithAFalseCopyStopsServingAndAnEmptyDiskMendsIt` shows it, as a known bug. Until it hears, such a node can be misled, which is
 why the retirement stays incomplete and names it.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,19 +94,29 @@ class UnknownCopiesTest {
     @Test
     void norAreThoseOfTheReleaseBeforeToldThatTheLastMemberIsLost() throws Exception {
         Build earlier = new Build("earlier", Build.FOURTH_LEVEL, Build.CURRENT.kindLevels());
-        try (var cluster = new OperatedCluster(dir, 3, 1, Map.of(), earlier)) {
-            cluster.stop(1, 2, 3);
-            rebuild(cluster, 1, 2);
-            cluster.start(earlier, 1, 2);
+        try (var cluster = new OperatedCluster(dir, 6, 1, Map.of(), earlier)) {
+            List<Integer> members = cluster.running(1).engine().directory().topology().placement(0).current();
+            int apart = IntStream.rangeClosed(1, 6).filter(node -> !members.contains(node)).max().orElseThrow();
+            try (Admin admin = Admin.connect(cluster.profile)) {
+                admin.order(List.of(new Change.Place(Shards.DIRECTORY, 0, List.of(apart))));
+                cluster.awaitAtRest();
+                // Otherwise this build would soon hear that the shard may have begun, as that release does not.
+                new RecoveryCalls(admin).halt(1, List.of(apart), List.of(Shards.DIRECTORY));
+            }
+            members.forEach(cluster::stop);
             AtomicBoolean isTold = new AtomicBoolean();
-            for (int node : List.of(1, 2)) {
+            for (int node : members.subList(0, 2)) {
+                rebuild(cluster, node);
+                cluster.start(earlier, node);
                 cluster.replace(node, AdminClient.LOST_DISKS, honest -> (credential, call) -> {
                     isTold.set(true);
                     return honest.call(credential, call);
                 });
+                cluster.await("it has the directory",
+                        () -> cluster.running(node).engine().directory().settledGeneration(Shards.DIRECTORY) > 0);
             }
-            cluster.awaitSaying("2 of 3 nodes answer");
-            assertEquals(1, cluster.run("node lost 3 --timeout 1").exit());
+            cluster.await("the other nodes are told",
+                    () -> cluster.run("node lost --timeout 1 " + members.getLast()).out().contains("Declared"));
             assertFalse(isTold.get());
         }
     }
