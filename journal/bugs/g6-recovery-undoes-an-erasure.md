@@ -16,5 +16,7 @@
 
 - **Tests.** `KeptErasuresTest`, `PutBackOrdersTest.soAreErasures` and `theKeptErasuresOutlastARestart`. The seeds of `--erase --recover` read every erased stream after each recovery.
   Planted as `recovery-forgets-erasures`, `serve-before-the-kept-erasures` and `join-before-the-kept-erasures`.
+- **What a model tester broke.** An erasure that followed a put-back of older copies was at an index which newer copies had passed, so a second put-back missed it. The search now begins where any recovery that the copy does not know began
+  (`soDoesASecondPutBackOfLongerCopies`). A damaged newest certificate was passed over in silence. The command now refuses, also for a forged one, until it is mended or `--without-archive` is given (`soAreErasures`).
 - **Cost.** Where the archive has more than the copy, each member reads the newer tables of heads. The shard is down until all is erased again. Beside nodes of an earlier release, such a shard's recovery is refused.
-- **Limits.** One node's word is taken for finding none. A shard that went on by `--without-archive`, and has outgrown the archived branch, is not compared with that. Expired events return until expiry is resumed.
+- **Limits.** One node's word is taken for finding none. An erasure is missed if the store has lost every certificate since, or has damaged the last of a shorter branch. A shard that went on by `--without-archive`, and has outgrown the archived branch, is not compared with that. Expired events return until expiry is resumed.

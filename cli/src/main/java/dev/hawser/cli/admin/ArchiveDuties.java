@@ -17,7 +17,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -149,36 +151,40 @@ final class ArchiveDuties {
         return KeptProtections.handOver(admin.get(), status.get(), later.protections(), terminal);
     }
 
-    /** By shard, for each plan. The archive's {@link #ends} leave out what its {@link #recoveries} gave up. */
-    Map<Integer, KeptErasures> erasures(List<RecoveryPlan> plans, Map<Integer, Long> ends, Set<Integer> recovered) {
+    /** By shard, for each plan. Only an earlier release is judged by the archive's {@link #ends}. */
+    Map<Integer, KeptErasures> erasures(List<RecoveryPlan> plans, Map<Integer, Long> ends) {
         if (isSkipped() && place() != null && plans.stream().anyMatch(plan -> plan.shard() != Shards.DIRECTORY)) {
-            terminal.note(
-                    "hawser: the store does not answer, so erasures from after these copies are lost. Repeat them.");
+            mayLoseErasures("the store does not answer");
         }
-        return plans.stream()
+        Queue<String> doubts = new ConcurrentLinkedQueue<>();
+        Map<Integer, KeptErasures> found = plans.stream()
                 .gather(Gatherers.mapConcurrent(SEARCHES_AT_ONCE,
-                        plan -> erasures(plan, ends.getOrDefault(plan.shard(), 0L) > plan.chosen().commit(),
-                                recovered.contains(plan.shard()))))
+                        plan -> erasures(plan, ends.getOrDefault(plan.shard(), 0L), doubts::add)))
                 .collect(Collectors.toMap(kept -> kept.plan().shard(), kept -> kept));
+        doubts.forEach(this::mayLoseErasures);
+        return found;
     }
 
-    private KeptErasures erasures(RecoveryPlan plan, boolean isAhead, boolean wasRecovered) {
-        KeptErasures none = new KeptErasures(plan, List.of());
-        if (plan.shard() == Shards.DIRECTORY || place() == null || storeIsSilent || !(isAhead || wasRecovered)) {
-            return none;
+    private void mayLoseErasures(String why) {
+        if (!withoutArchive) {
+            throw storeIsDown(why);
         }
-        try {
-            if (!hasEarlierRelease()) {
-                return KeptErasures.find(admin.get(), status.get(), plan);
-            } else if (isAhead && status.get().level() >= Build.FOURTH_LEVEL) {
-                throw CliException.failed("some nodes run an earlier release, which cannot keep the later erasures of "
-                        + Names.shards(List.of(plan.shard())) + " (start this release on them)");
+        terminal.note("hawser: erasures may be lost, since " + why + ". Repeat those from after the copies.");
+    }
+
+    private KeptErasures erasures(RecoveryPlan plan, long archivedEnd, Consumer<String> doubts) {
+        KeptErasures none = new KeptErasures(plan, List.of());
+        if (plan.shard() == Shards.DIRECTORY || place() == null || storeIsSilent) {
+            return none;
+        } else if (!hasEarlierRelease()) {
+            try {
+                return KeptErasures.find(admin.get(), status.get(), plan, doubts);
+            } catch (CliException failure) {
+                doubts.accept(String.valueOf(failure.getMessage()));
             }
-        } catch (CliException failure) {
-            if (!withoutArchive) {
-                throw storeIsDown(failure.getMessage());
-            }
-            terminal.note("hawser: erasures may be lost, since " + failure.getMessage() + ". Repeat them.");
+        } else if (archivedEnd > plan.chosen().commit() && status.get().level() >= Build.FOURTH_LEVEL) {
+            doubts.accept("some nodes run an earlier release, which cannot keep the later erasures of "
+                    + Names.shards(List.of(plan.shard())) + " (start this release on them)");
         }
         return none;
     }

@@ -4,6 +4,7 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.Deadline;
 import dev.hawser.admin.Names;
 import dev.hawser.admin.NodeStatus;
+import dev.hawser.archive.purge.LaterErasures;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
@@ -13,6 +14,7 @@ import dev.hawser.protocol.log.Removal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The erasures that the archive has past a plan's copy. The founders store them before they get the recovery, and answer nobody until
@@ -20,9 +22,14 @@ import java.util.Set;
  */
 record KeptErasures(RecoveryPlan plan, List<Removal> erasures) {
     /** One node's word will do for finding none. An erasure cannot be undone, so it takes as many as a majority of the shard. */
-    static KeptErasures find(Admin admin, ClusterStatus status, RecoveryPlan plan) {
+    static KeptErasures find(Admin admin, ClusterStatus status, RecoveryPlan plan, Consumer<String> damage) {
         RecoveryArchive archive = new RecoveryArchive(admin, status);
-        if (archive.laterErasures(plan.chosen()).isEmpty()) {
+        LaterErasures.Found first = archive.laterErasures(plan.chosen());
+        if (!first.damage().isEmpty()) {
+            damage.accept("a later certificate of " + Names.shards(List.of(plan.shard())) + " fails its check: "
+                    + first.damage());
+        }
+        if (first.erasures().isEmpty()) {
             return new KeptErasures(plan, List.of());
         }
         int needed = Shards.majority(plan.placement().current().size());

@@ -7,6 +7,7 @@ import dev.hawser.admin.NodeArchive;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.archive.purge.LastPurge;
+import dev.hawser.archive.purge.LaterErasures;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
@@ -137,7 +138,7 @@ final class RecoveryArchive {
     }
 
     /** Those that a copy may lack, as one node finds them. */
-    Set<Removal> laterErasures(LogCopy copy) {
+    LaterErasures.Found laterErasures(LogCopy copy) {
         return erasures(copy, body -> call(RecoveryArchiveOperations.ERASURES, body));
     }
 
@@ -150,21 +151,24 @@ final class RecoveryArchive {
                                 .of(erasures(copy,
                                         body -> client.call(node, RecoveryArchiveOperations.ERASURES, body)));
                     } catch (HawserException _) {
-                        return Optional.<Set<Removal>>empty();
+                        return Optional.<LaterErasures.Found>empty();
                     }
-                })).flatMap(Optional::stream).toList();
+                })).flatMap(Optional::stream).<Set<Removal>>map(found -> new LinkedHashSet<>(found.erasures()))
+                .toList();
     }
 
-    private static Set<Removal> erasures(LogCopy copy, UnaryOperator<byte[]> call) {
+    private static LaterErasures.Found erasures(LogCopy copy, UnaryOperator<byte[]> call) {
         int most = RecoveryArchiveOperations.ERASURES_PER_CALL;
         Set<Removal> found = new LinkedHashSet<>();
+        String damage = "";
         for (int skipped = 0; found.size() == skipped; skipped += most) {
             WireWriter body = new WireWriter();
             copy.write(body);
-            found.addAll(WireReader.leading(call.apply(body.number(skipped).toBytes()),
-                    in -> in.list(most, Removal::read)));
+            WireReader reply = new WireReader(call.apply(body.number(skipped).toBytes()));
+            found.addAll(reply.list(most, Removal::read));
+            damage = reply.string();
         }
-        return found;
+        return new LaterErasures.Found(List.copyOf(found), damage);
     }
 
     private Map<Integer, Long> indexes(String operation, List<Integer> shards) {

@@ -289,7 +289,7 @@ final class Salvage {
             report(plans, ends, null);
             return;
         }
-        Map<Integer, KeptErasures> erasures = archive.erasures(plans, ends, archived.keySet());
+        Map<Integer, KeptErasures> erasures = archive.erasures(plans, ends);
         // A node that falls silent meanwhile must fail the halt, and not drop out of the choice.
         Set<Integer> nodes = new TreeSet<>(holders(shards));
         reseat(plans.stream().filter(plan -> !plan.canElect()).map(RecoveryPlan::reseating).toList());

@@ -109,7 +109,15 @@ class PutBackOrdersTest {
             cluster.ok("stream erase acme user --yes");
             assertDoesNotThrow(putBack);
 
-            WireWriter lie = new WireWriter().list(List.of(erasure(cluster, "kept")), Removal::write);
+            Path newest = Vaults.files(dir.resolve("vault")).stream()
+                    .filter(file -> file.toString().contains("/certificates/0/")).sorted().findFirst().orElseThrow();
+            byte[] sound = Files.readAllBytes(newest);
+            Files.delete(newest);
+            Files.write(newest, new byte[sound.length]);
+            cluster.refused(PUT_BACK, "a later certificate of shard 0 fails its check");
+            Files.write(newest, sound);
+
+            WireWriter lie = new WireWriter().list(List.of(erasure(cluster, "kept")), Removal::write).string("");
             cluster.misreport(1, RecoveryArchiveOperations.ERASURES, _ -> lie.toBytes());
             assertTrue(cluster.ok(PUT_BACK).err().contains("Kept from the archive: 1 erasure in shard 0."));
             cluster.refused("read acme user", "erased");

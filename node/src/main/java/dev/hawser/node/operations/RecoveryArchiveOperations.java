@@ -121,12 +121,14 @@ public final class RecoveryArchiveOperations {
                 .list(purges, (purge, out) -> out.optional(purge.orElse(null), LastPurge::write)).toBytes();
     }
 
-    /** One page of those that a copy may lack. */
+    /** One page of those that a copy may lack, and why there may be more. */
     private byte[] erasures(StoreGate gate, WireReader in) {
         LogCopy copy = LogCopy.read(in);
-        return new WireWriter().list(new LaterErasures(engine.histories().objects(copy.shard()), gate)
-                .after(copy.madeIn(), copy.commit()).stream().skip(in.number()).limit(ERASURES_PER_CALL).toList(),
-                Removal::write).toBytes();
+        LaterErasures.Found found = new LaterErasures(engine.histories().objects(copy.shard()), gate)
+                .after(copy.madeIn(), copy.commit());
+        return new WireWriter()
+                .list(found.erasures().stream().skip(in.number()).limit(ERASURES_PER_CALL).toList(), Removal::write)
+                .string(found.damage()).toBytes();
     }
 
     private static byte[] indexes(List<Integer> shards, Function<Integer, Long> ofShard) {

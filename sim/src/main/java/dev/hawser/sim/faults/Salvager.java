@@ -217,11 +217,12 @@ public final class Salvager {
         }
     }
 
+    /** The operator knows the forged objects, and lets the command pass them. */
     private List<Removal> laterErasures(RecoveryPlan plan) {
         return catalog == null || plan.shard() == Shards.DIRECTORY
                 ? List.of()
                 : new LaterErasures(new ShardObjects(catalog.store(), world.cluster(), plan.shard()), gate(catalog))
-                        .after(plan.chosen().madeIn(), plan.chosen().commit());
+                        .after(plan.chosen().madeIn(), plan.chosen().commit()).erasures();
     }
 
     private void requireAfterPurges(RecoveryPlan plan) throws RecoveryPlan.RefusedException {

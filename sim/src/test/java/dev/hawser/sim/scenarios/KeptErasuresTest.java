@@ -62,6 +62,39 @@ class KeptErasuresTest {
         });
     }
 
+    /** The erasure follows a put-back of older copies, so it is at an index that the newer copies have passed. */
+    @Test
+    void soDoesASecondPutBackOfLongerCopies() {
+        Archiving.playArchived((s, archivist) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            Removing r = new Removing(s);
+            List<Machine> members = List.of(s.a, s.b, s.c);
+            s.run(2 * SECOND);
+            List<Runnable> older = members.stream().map(Machine::copyWithBundle).toList();
+            Archiving.archive(s, archivist, 40);
+            s.run(2 * SECOND);
+            List<Runnable> newer = members.stream().map(Machine::copyWithBundle).toList();
+            s.endChecks();
+            s.endsDown();
+            putBack(s, older);
+            r.erase(STREAM);
+            putBack(s, newer);
+            assertErased(s, members);
+        });
+    }
+
+    private static void putBack(Stage s, List<Runnable> copies) {
+        copies.forEach(Runnable::run);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        Catalog catalog = new Catalog(s.world.archive, 0);
+        Salvager salvager = salvager(s, true);
+        assertNotNull(salvager.recover(0, salvager.inReach(), salvager.archived(catalog, 0),
+                record -> catalog.put(record, s.world.dice), _ -> true));
+        s.run(5 * SECOND);
+    }
+
     @Test
     void nobodyIsServedMeanwhileAlsoByAMemberThatMissedTheRecovery() {
         Archiving.playArchived((s, _) -> {
