@@ -75,7 +75,7 @@ Failures are summed from the progress lines.
 | Run | Build | Minutes | Passed with no failed append | Failed |
 |---|---|---|---|---|
 | 9 | `6883bccf` | 31 | A kill, a freeze and a rotation | About 250,000 appends from minute 26, while the emptied node copied and afterwards. [The pace refused them](bugs/j50-copies-and-rotations-slow-appends.md). |
-| 10 | `4acc683e`, with the slack from the disk and the shorter search | 39 | Those, and the emptied node, which was ready after 148 s | About 90,000 appends from the kill in minute 36, with no alarm. The project's CI began a minute after that kill. |
+| 10 | `4acc683e`, with the slack from the disk and the shorter search | 39 | Those, and the emptied node, which was ready after 148 s | About 90,000 appends from the kill in minute 36, with no alarm. The project's CI began on the other cores within a minute of that kill. |
 
 In run 10 the largest folder was 2.2 to 3.4 GB until that kill, and fell again after each fault. It then grew to 5.7 GB, and the killed node had not caught up after three minutes.
 
