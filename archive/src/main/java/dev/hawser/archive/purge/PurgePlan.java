@@ -45,6 +45,8 @@ final class PurgePlan {
     private final List<Volume> volumes = new ArrayList<>();
     /** The names of the objects with the heads from before the sweep, and with the index of level 4. */
     final Set<String> oldTables = new HashSet<>();
+    /** Those of them that are from before the index was written anew. */
+    final Set<String> oldIndex = new HashSet<>();
     /** Those of them that no finished purge has seen to be gone. */
     final Set<String> newlyOldTables = new HashSet<>();
     private final Set<String> bases = new HashSet<>();
@@ -83,6 +85,7 @@ final class PurgePlan {
                 List<String> names = base.outdatedBy(swept).stream().map(object -> objects.name(object.object()))
                         .toList();
                 oldTables.addAll(names);
+                oldIndex.addAll(base.isByTenant() && base.end().index() < swept.blurredAt() ? names : List.of());
                 newlyOldTables.addAll(base.end().index() >= done ? names : List.of());
             } else if (base.end().index() == through && base.isSwept()) {
                 swept = base;

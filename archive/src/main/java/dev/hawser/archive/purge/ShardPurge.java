@@ -7,6 +7,7 @@ import dev.hawser.archive.shard.ArchivedRemovals;
 import dev.hawser.archive.shard.VolumeContents;
 import dev.hawser.archive.store.Shredder;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.table.Tables;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
@@ -119,6 +120,15 @@ public final class ShardPurge {
             strayNames = listed.all().filter(copy -> plan.isStray(copy.name()) || copy.isUnfinished())
                     .map(Shredder.Copy::name).distinct().toList();
             strays = new Strays(objects, heads, newest, strayNames, followsALoss(newest));
+            requireNewIndex(newest, listed);
+        }
+
+        /** The old one is the only way to make it again, and no node does that once the purge has begun. */
+        private void requireNewIndex(Base base, Inventory stored) {
+            if (plan.oldIndex.stream().anyMatch(stored::has)) {
+                PageReader uncached = new PageReader(objects.shard(), objects, new PageCache(0));
+                base.index().forEach(table -> Tables.scan(uncached, table, new byte[0]).forEachRemaining(_ -> {}));
+            }
         }
 
         private void requireNotOvertaken(long begun) {
@@ -152,6 +162,7 @@ public final class ShardPurge {
             Base swept = plan.swept();
             if (swept != null) {
                 Stream.of(swept, newest, later).flatMap(base -> base.kept().stream()).distinct().forEach(objects::page);
+                requireNewIndex(later, present);
                 PurgeMarks.pointAt(objects, isRecorded ? later : swept);
             }
             // The heads go before the bodies, since no restore can then start from a base that lacks the removals.

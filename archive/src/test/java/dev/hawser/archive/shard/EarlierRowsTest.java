@@ -3,10 +3,14 @@ package dev.hawser.archive.shard;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.archive.purge.ShardPurge;
+import dev.hawser.archive.store.StoreException;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.EventBatch;
@@ -17,7 +21,10 @@ import dev.hawser.wire.WireWriter;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first purge at level 5 mends what level 4 wrote. */
 class EarlierRowsTest {
@@ -76,6 +83,32 @@ class EarlierRowsTest {
                         shard.log().skipTo(shard.pages(), new Sought(TENANT, occurred, occurred), entry.index()));
             }
         }
+    }
+
+    /** No node makes a table again once the purge has begun, so it must find out before that too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOldIndexStaysWhileTheNewOneIsDamaged(boolean hasBegun) {
+        upgrade();
+        archiveEvents(APPENDED);
+        removing.erase(5, "user-0");
+        ShardPurge purge = new ShardPurge(shard.objects, shard.memory);
+        shard.recipe = new Recipe(true, true);
+        shard.archive(shard.volume(true, 0, () -> null));
+        Base swept = shard.base;
+        Set<String> before = Set.copyOf(removing.stored.keySet());
+        ShardPurge.Planned plan = hasBegun ? purge.plan(swept, swept.sweptThrough()) : null;
+        // Among the ids, which no step of the purge looks up.
+        removing.stored.get(shard.objects.name(swept.index().getFirst().root().object()))[20_000] ^= 1;
+
+        assertThrows(StoreException.class, () -> {
+            if (plan == null) {
+                purge.plan(swept, swept.sweptThrough());
+            } else {
+                plan.run(swept, (_, _) -> true, () -> 0, 1);
+            }
+        });
+        assertEquals(before, removing.stored.keySet());
     }
 
     @Test
