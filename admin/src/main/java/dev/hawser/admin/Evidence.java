@@ -135,6 +135,11 @@ public final class Evidence {
         return Instant.now().plusMillis(aheadMillis);
     }
 
+    /** Whether an order voids the earlier ones about the same thing, as from the fifth level. */
+    public boolean voidsLateOrders() {
+        return present().newest() != null;
+    }
+
     private Present present() {
         return fromMajority(PATIENCE, "the directory took no order, since no majority of its members answers",
                 () -> Present.ask(calls));

@@ -178,14 +178,14 @@ class LateOrdersTest {
     }
 
     @Test
-    void belowTheFifthLevelALateReleaseEndsNoLaterHold() {
+    void belowTheFifthLevelALateRetentionShortensNoLaterOne() {
         TestCluster old = new TestCluster(5, 3, 4);
         old.raise(Build.FOURTH_LEVEL);
-        assertNull(old.run(old.tenant("a", 1), new Change.PlaceHold("a", HOLD, "")));
-        SignedCommand late = old.command(List.of(new Change.ReleaseHold("a", HOLD)));
+        assertNull(old.run(old.tenant("a", 1), archive("/archive")));
+        SignedCommand late = old.command(List.of(new Change.SetRetention("a", "", 2)));
         old.nowMillis += 1000;
-        assertNull(old.run(new Change.PlaceHold("a", HOLD, "")));
-        KnownBug.shows("ends the hold", () -> assertNotNull(old.deliver(late), "the late release ends the hold"));
+        assertNull(old.run(new Change.SetRetention("a", "", 2000)));
+        KnownBug.shows("takes effect", () -> assertNotNull(old.deliver(late), "the late retention takes effect"));
     }
 
     @Test

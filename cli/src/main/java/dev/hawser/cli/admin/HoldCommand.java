@@ -36,8 +36,10 @@ public abstract class HoldCommand extends RuleCommand {
         protected void run(Admin admin) throws InterruptedException {
             Deadline deadline = patience.deadline();
             RuleCalls.Ordered ordered = ordered(admin);
+            // Where nothing voids a late release, only a hold that it does not name is safe from it.
             Id128 id = ordered.rules().holds().stream().filter(held -> held.prefix().equals(prefix))
-                    .map(TenantRules.Held::id).findFirst().orElseGet(Admin::newOrderId);
+                    .map(TenantRules.Held::id).findFirst().filter(_ -> admin.evidence().voidsLateOrders())
+                    .orElseGet(Admin::newOrderId);
             admin.order(List.of(new Change.PlaceHold(tenant, id, prefix)));
             awaitShards(admin, ordered.shards(),
                     shard -> shard.holdsAreBinding() && shard.holds().stream().anyMatch(hold -> hold.id().equals(id)),

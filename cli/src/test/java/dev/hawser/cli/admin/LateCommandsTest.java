@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Outcome;
 import java.nio.file.Path;
 import java.util.Map;
@@ -24,6 +25,10 @@ class LateCommandsTest {
     static void start(@TempDir Path dir) throws Exception {
         cluster = new OperatedCluster(dir, 1, 1, Map.of());
         cluster.ok("archive set " + dir.resolve("archive"));
+        holdUpOrders(cluster);
+    }
+
+    private static void holdUpOrders(OperatedCluster cluster) {
         cluster.replace(1, AdminClient.ORDER, honest -> (credential, call) -> {
             String line = MEANWHILE.getAndSet(null);
             if (line != null) {
@@ -49,6 +54,21 @@ class LateCommandsTest {
         cluster.ok("hold add held");
         assertVoids("hold add held", "hold release held");
         assertEquals("all streams\n", cluster.ok("hold list held").out());
+    }
+
+    @Test
+    void norBelowTheFifthLevel(@TempDir Path dir) throws Exception {
+        try (var old = new OperatedCluster(dir, 1, 1, Map.of(),
+                new Build("earlier", Build.FOURTH_LEVEL, Build.CURRENT.kindLevels()))) {
+            holdUpOrders(old);
+            old.ok("tenant create held");
+            old.ok("hold add held");
+            MEANWHILE.set("hold add held");
+            old.ok("hold release held");
+            assertEquals("all streams\n", old.ok("hold list held").out());
+            old.ok("hold release held");
+            assertEquals("", old.ok("hold list held").out());
+        }
     }
 
     @Test

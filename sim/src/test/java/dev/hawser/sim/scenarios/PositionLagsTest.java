@@ -14,6 +14,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.engine.requests.PositionLags;
+import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -94,6 +95,31 @@ class PositionLagsTest {
                         KnownBug.shows("expected: <0> but was: <1>", check);
                     }
                 });
+    }
+
+    @Test
+    void oneWhosePlaceARecoveryHasLost() {
+        Stage.play(1, Shape.plain(6, 3, 1), s -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            s.endChecks();
+            s.run(2 * SECOND);
+            s.c.kill();
+            IntStream.range(0, 40).forEach(_ -> s.commit(s.a, s.b));
+            Cursor end = Cursor.start(new Cursor.Feed(s.world.cluster().toString(), Stage.TENANT, null), 1);
+            end.moveTo(Cursor.Place.after(0, s.last(s.a).anchor().in(Anchor.ORIGINAL)));
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.acceptLoss(0);
+            // It stands for a save that another shard has kept.
+            s.commit(s.nodes, save(s, Stage.TENANT, "stuck", end));
+            s.commit();
+            s.run(SECOND);
+
+            assertEquals(1, s.c.boot().engine().positionLags().survey(() -> true).size());
+            s.endsDown();
+        });
     }
 
     /** How many all nodes find, if only some answer their questions. */
