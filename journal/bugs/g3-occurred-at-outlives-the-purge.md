@@ -18,5 +18,6 @@
 - **Guessed wrongly.** The purge first asked the swept base whether the shard had records. After a purge at level 4 that base is older than they are, and a damaged index passed for gone.
 - **What a tester broke.** The purge deleted the old index without reading the new one. One flipped bit there, which a node could still have mended, then made all of the shard's events unreadable.
   It now reads the whole new index before it begins, and again before it deletes (`EarlierRowsTest.theOldIndexStaysWhileTheNewOneIsDamaged`).
+  And a node that missed that purge never caught up: a volume with no events now leaves nothing to read after its chain, which the read-back did not expect (`aVolumeWithoutEventsIsStillReadBack`).
 - **Cost.** A feed by time cannot skip archived events that occurred over a day before their append, as imported ones do. After that one sweep, a feed with an earlier `since` skips nothing of level 4.
   The sweep reads and writes the shard's whole index, and its next certificate waits for that. Each wipe writes a node's files of keys again. None of this was timed.

@@ -66,7 +66,7 @@ public final class ReadBack {
             return steps.isEmpty();
         } catch (StoreException failure) {
             if (failure.kind() == StoreException.Kind.MISSING && asWritten != null && planAsPurged(asWritten)) {
-                return false;
+                return steps.isEmpty();
             }
             throw failure.kind() != StoreException.Kind.WRONG
                     ? failure

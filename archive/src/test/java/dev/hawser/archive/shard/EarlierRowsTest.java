@@ -10,6 +10,7 @@ import dev.hawser.api.Event;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.VolumeBuffer;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.Entry;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +111,19 @@ class EarlierRowsTest {
             }
         });
         assertEquals(before, removing.stored.keySet());
+    }
+
+    /** As a node does that missed the purge. Nothing of that volume is left but its chain. */
+    @Test
+    void aVolumeWithoutEventsIsStillReadBack() {
+        long after = shard.entries.size();
+        removing.erase(0, "s3");
+        Base empty = shard.base;
+        upgrade();
+        removing.purge();
+        ReadBack reading = new ReadBack(shard.objects, empty.digest(), after, Long.MAX_VALUE, shard.base.digest(),
+                new VolumeBuffer());
+        assertTrue(IntStream.range(0, 10).anyMatch(_ -> reading.step()));
     }
 
     @Test
