@@ -28,7 +28,9 @@ gets the same calls whether its topic stayed or was made again.
 - **Rejected.** An `Admin` client, which needs the brokers' credentials in each connector, and may see another topic than the consumer did. The id in the metadata, with which each redelivery of an earlier release needs three tries,
   and a changed transformation looks like a new topic. A claim on each shard, since a key delimiter can put every reserved name on one.
 - **Tests.** In `SinkIT`: `aRecordOfARemadeTopicThatIsTheSameInEveryByteIsNewToo`, which was the expected failure, and `aTopicThatIsMadeAgainUnderARunningTaskIsReadFromItsStart`, with both of Kafka's group protocols.
-- **Cost.** One append for each tenant and topic when a task starts, which needs the archive once the claim is trimmed. Below level 5, one refused append for each batch. The plugin depends on three private fields of Kafka's.
-  A mirror's records count as new.
+- **Cost.** One append for each tenant and topic when a task starts, unless the verdict is committed. Below level 5, one refused append for each batch. The plugin depends on three private fields of Kafka's.
+- **What a tester broke.** With one claim for a name, a model tester's second Kafka cluster lost it at the upgrade, and its old records were stored again under new ids. Each cluster now has its own claims
+  (`SinkIT.aClaimFromAnotherKafkaClusterChangesNoId`). So a record from another cluster that equals a stored one in id and bytes is a redelivery, as a mirror's should be.
+  The same tester restarted a task in a store's outage, and it waited for its trimmed claim. The last verdict now goes with each offset (`aTaskMakesNoClaimWhoseVerdictIsCommitted`). It still waits after a reset, or for other tenants that its records choose.
 - **Limits.** A topic that is made again before it has a claim still needs `hawser.topic.generations`: below level 5, or before its first record since the upgrade, or if a restore lost the claim.
   Nothing that an earlier release stored names its topic's id, so nothing can tell.

@@ -26,7 +26,9 @@
 - **Rejected.** The last token in each write, for which the leader would read its disk, or the archive, before each append.
 - **Test.** `FeedsAcrossHistoriesTest.aWriterGoesOnAfterARestartOnlyIfItsWritesAreKept`.
 - **Cost.** After a restart of all of a shard's members, each writer has one write refused, and asks one question.
-- **Limit.** A sink's task that starts between the put-back and its command knows nothing of what earlier tasks stored. It loses nothing, since it fails at the recovery, but the replay then comes behind what it has written.
+- **A wrong first fix.** The waiting task never asked again, and so never failed. The tester's script showed that, and `PutBackIT` has it.
+- **Open** (`PutBackIT`). A source without transactions that starts in that time is not told, if the loss is past its last offset. To mend both, the guard's text could go with each offset. Beside a sink's it fits only about 100 shards.
+  A sink's task that starts between the put-back and its command knows nothing of what earlier tasks stored. It loses nothing, since it fails at the recovery, but the replay then comes behind what it has written.
 
 ## Leads that were tried
 

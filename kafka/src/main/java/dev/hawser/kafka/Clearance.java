@@ -61,6 +61,7 @@ final class Clearance {
                 endCheck();
                 requireAccepted(Histories.name(guard));
                 if (isWithdrawn) {
+                    withdraw();
                     throw HawserException.of(PUT_BACK);
                 }
                 granted = true;

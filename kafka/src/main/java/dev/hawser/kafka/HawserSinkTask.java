@@ -58,11 +58,11 @@ public final class HawserSinkTask extends SinkTask {
     public void start(Map<String, String> settings) {
         AbstractConfig config = new AbstractConfig(HawserSinkConnector.definition(), settings, false);
         UnsafeSettings.refuse(UnsafeSettings.ofSink(settings));
-        partitions = new Partitions(new WorkerConsumer(context));
-        badRecords = new BadRecords(context, partitions, settings);
         mapper = new RecordMapper(config, settings);
         client = Settings.connect(config);
-        claims = new TopicClaims(client);
+        claims = new TopicClaims(client, config.getString(HawserSinkConnector.HISTORY));
+        partitions = new Partitions(new WorkerConsumer(context), claims);
+        badRecords = new BadRecords(context, partitions, settings);
         clearance = new Clearance(client, config.getString(Settings.TENANT), mapper.recordsChooseTenant(),
                 config.getString(HawserSinkConnector.HISTORY));
     }

@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the {@link OffsetNote} of each partition that a sink task has, and so knows which topic of that name its offset is in. */
 final class Partitions {
     private final WorkerConsumer consumer;
+    private final TopicClaims claims;
     private final Set<TopicPartition> unopened = new HashSet<>();
     private final Set<TopicPartition> assigned = new HashSet<>();
     private final Map<TopicPartition, OffsetNote> notes = new HashMap<>();
     /** Every record before these is stored or reported, even if it is still held. */
     private final Map<TopicPartition, Long> floors = new HashMap<>();
 
-    Partitions(WorkerConsumer consumer) {
+    Partitions(WorkerConsumer consumer, TopicClaims claims) {
+        this.claims = claims;
         this.consumer = consumer;
     }
 
@@ -47,7 +49,7 @@ final class Partitions {
             String id = consumer.topicId(partition.topic());
             OffsetNote note = notes.get(partition);
             if (id != null && (note == null || !note.topicId().equals(id))) {
-                notes.put(partition, new OffsetNote(consumer.clusterId(), id, new TreeSet<>()));
+                notes.put(partition, new OffsetNote(consumer.clusterId(), id, TopicClaims.NO_MEMO, new TreeSet<>()));
                 if (note != null) {
                     remade.add(partition);
                     floors.remove(partition);
@@ -64,6 +66,7 @@ final class Partitions {
                 OffsetNote note = committed == null ? null : OffsetNote.of(committed);
                 if (note != null && note.clusterId().equals(consumer.clusterId())) {
                     notes.put(partition, note);
+                    claims.recall(note.topicId(), note.memo());
                 }
             });
             unopened.clear();
@@ -80,7 +83,7 @@ final class Partitions {
                 throw new ConnectException("Kafka gives no id for the topic of " + partition
                         + ", without which new records could be taken for redeliveries. The brokers need Kafka 2.8 or later");
             } else if (!remade.contains(partition)) {
-                labelled.add(new Delivered(record, note.topicId()));
+                labelled.add(new Delivered(record, note.clusterId(), note.topicId()));
             }
         }
         return labelled;
@@ -126,7 +129,7 @@ final class Partitions {
             if (note != null) {
                 long settled = Math.max(offset, floors.getOrDefault(partition, 0L));
                 note.condemned().headSet(settled).clear();
-                noted.put(partition, note.at(settled));
+                noted.put(partition, note.at(settled, claims.memo(note.topicId())));
             }
         });
         return noted;

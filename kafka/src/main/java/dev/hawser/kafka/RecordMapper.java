@@ -186,8 +186,10 @@ final class RecordMapper {
         }
     }
 
+    /** Each Kafka cluster has its own claims, since an earlier release gave plain ids to the topics of all. */
     TopicClaims.Claim claim(Write write) {
-        return new TopicClaims.Claim(write.tenant, topic(write.source.record(), ""), write.source.topicId());
+        return new TopicClaims.Claim(write.tenant, topic(write.source.record(), "@" + write.source.clusterId()),
+                write.source.topicId());
     }
 
     /** The write's event, if another topic has claimed the name of its own. */

@@ -10,8 +10,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +26,15 @@ final class TopicClaims {
     /** @param refusal why the tenant takes no claim just now, and so no record either */
     record Verdict(boolean isFirst, boolean lasts, Reply.@Nullable Failure refusal) {}
 
+    static final String NO_MEMO = "-";
+
     private final HawserClient client;
+    private final String history;
+    private final Map<String, String> memos = new ConcurrentHashMap<>();
     private final Map<Claim, CompletableFuture<Verdict>> verdicts = new HashMap<>();
 
-    TopicClaims(HawserClient client) {
+    TopicClaims(HawserClient client, String history) {
+        this.history = history;
         this.client = client;
     }
 
@@ -37,12 +44,42 @@ final class TopicClaims {
                 && (verdict.isCompletedExceptionally() || !verdict.join().lasts()));
     }
 
+    /** A topic's last verdict, to be committed. A claim that has been trimmed needs the archive, and the next task should not. */
+    String memo(String topicId) {
+        return memos.getOrDefault(topicId, NO_MEMO);
+    }
+
+    void recall(String topicId, String memo) {
+        if (!memo.equals(NO_MEMO)) {
+            memos.put(topicId, memo);
+        }
+    }
+
     CompletableFuture<Verdict> ask(Claim claim) {
-        return verdicts.computeIfAbsent(claim, unasked -> client
-                .appendAsync(claim.tenant, Limits.CLAIMS,
-                        List.of(Event.binary(claim.name, Limits.CLAIM_TYPE,
-                                claim.topicId.getBytes(StandardCharsets.UTF_8))))
-                .handle((stored, error) -> error == null ? new Verdict(true, true, null) : verdictOf(error)));
+        return verdicts.computeIfAbsent(claim, unasked -> {
+            for (boolean isFirst : List.of(true, false)) {
+                if (memo(claim.topicId).equals(memoOf(claim, isFirst))) {
+                    return CompletableFuture.completedFuture(new Verdict(isFirst, true, null));
+                }
+            }
+            return make(claim).thenApply(verdict -> {
+                recall(claim.topicId, verdict.lasts ? memoOf(claim, verdict.isFirst) : NO_MEMO);
+                return verdict;
+            });
+        });
+    }
+
+    /** It holds for one tenant, in one history of one cluster. */
+    private String memoOf(Claim claim, boolean isFirst) {
+        return (isFirst ? "first:" : "later:") + UUID.nameUUIDFromBytes(
+                String.join("\n", client.cluster(), history, claim.tenant, claim.name)
+                        .getBytes(StandardCharsets.UTF_8));
+    }
+
+    private CompletableFuture<Verdict> make(Claim claim) {
+        return client.appendAsync(claim.tenant, Limits.CLAIMS,
+                List.of(Event.binary(claim.name, Limits.CLAIM_TYPE, claim.topicId.getBytes(StandardCharsets.UTF_8))))
+                .handle((stored, error) -> error == null ? new Verdict(true, true, null) : verdictOf(error));
     }
 
     private static Verdict verdictOf(Throwable error) {

@@ -66,7 +66,7 @@ class BatcherTest {
         return IntStream.range(from, to)
                 .mapToObj(offset -> new SinkRecord("bills", partition, null, "k", null, "1", offset)
                         .newRecord("renamed", 9, null, "k", null, "1", null))
-                .map(record -> new Delivered(record, "id")).toList();
+                .map(record -> new Delivered(record, "cluster", "id")).toList();
     }
 
     private static Map<TopicPartition, Long> offsets(long first, long second) {

@@ -16,6 +16,7 @@ import dev.hawser.client.feed.Feeds;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,6 +79,20 @@ final class Hawser implements AutoCloseable {
         }
         cluster.start(cluster.ids(), _ -> {});
         admin("node", "vouch", "--accept-loss", "1", "2");
+    }
+
+    /** The only node's disk goes back to before {@code writes}. No recovery is run. */
+    void putBackAfter(Executable writes) throws Throwable {
+        Path copy = cluster.dir().resolve("copy");
+        cluster.stop(1);
+        assertEquals(0,
+                new ProcessBuilder("cp", "-a", cluster.node(1).data().toString(), copy.toString()).start().waitFor());
+        cluster.start(cluster.ids(), _ -> {});
+        writes.execute();
+        cluster.kill(1);
+        Folders.delete(cluster.node(1).data());
+        Files.move(copy, cluster.node(1).data());
+        cluster.start(cluster.ids(), _ -> {});
     }
 
     List<StoredEvent> events(String tenant) {

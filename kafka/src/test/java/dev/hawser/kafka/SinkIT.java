@@ -3,12 +3,14 @@ package dev.hawser.kafka;
 import static dev.hawser.kafka.Await.eventually;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.StoredEvent;
 import java.time.Instant;
 import java.util.Collections;
@@ -20,9 +22,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,6 +134,32 @@ class SinkIT extends Rig {
         sendRequests("second", "same");
         runSink(2);
         assertEquals(4, hawser.data(name).size());
+    }
+
+    /** The committed verdict is turned around, to show which one the next task goes by. */
+    @Test
+    void aTaskMakesNoClaimWhoseVerdictIsCommitted() throws Exception {
+        sendRequests("first");
+        runSink(1);
+        worker.stop(name);
+        TopicPartition partition = new TopicPartition(name, 0);
+        String note = broker.admin.listConsumerGroupOffsets("connect-" + name).partitionsToOffsetAndMetadata().get()
+                .get(partition).metadata();
+        eventually(() -> assertDoesNotThrow(() -> broker.admin.alterConsumerGroupOffsets("connect-" + name,
+                Map.of(partition, new OffsetAndMetadata(1, note.replace(" first:", " later:")))).all().get()));
+        sendRequests("second");
+        runSink(2);
+        assertTrue(hawser.events(name).getLast().event().id().startsWith(name + "#"));
+    }
+
+    /** An earlier release may have stored both clusters' records with plain ids. */
+    @Test
+    void aClaimFromAnotherKafkaClusterChangesNoId() throws Exception {
+        hawser.client.append(name, Limits.CLAIMS, Stream.of(name, name + "@another")
+                .map(id -> Event.binary(id, Limits.CLAIM_TYPE, "its topic".getBytes(UTF_8))).toList());
+        sendRequests("first");
+        runSink(1);
+        assertEquals(name + ":0:0:" + time, hawser.events(name).getFirst().event().id());
     }
 
     /** The event is as an earlier release stored it, with no claim. */
