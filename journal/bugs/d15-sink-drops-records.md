@@ -32,5 +32,8 @@ gets the same calls whether its topic stayed or was made again.
 - **What a tester broke.** With one claim for a name, a model tester's second Kafka cluster lost it at the upgrade, and its old records were stored again under new ids. Each cluster now has its own claims
   (`SinkIT.aClaimFromAnotherKafkaClusterChangesNoId`). So a record from another cluster that equals a stored one in id and bytes is a redelivery, as a mirror's should be.
   The same tester restarted a task in a store's outage, and it waited for its trimmed claim. The last verdict now goes with each offset (`aTaskMakesNoClaimWhoseVerdictIsCommitted`). It still waits after a reset, or for other tenants that its records choose.
+  And a task read its notes only at its first delivery. If the topic was made again before that, they were gone, and it skipped the new topic's start. It now reads them as it gets its partitions (`PartitionsTest`).
+- **Open** (`SinkIT.aReplayAfterALostClaimStoresALaterTopicTwice`). If a recovery loses a claim, and keeps a later topic's events on another shard, the replay claims the name and stores those again. That takes a first claim and
+  a remade topic within the lost part. The claim should lie on its stream's shard, which needs a way to address a reserved stream by shard.
 - **Limits.** A topic that is made again before it has a claim still needs `hawser.topic.generations`: below level 5, or before its first record since the upgrade, or if a restore lost the claim.
-  Nothing that an earlier release stored names its topic's id, so nothing can tell.
+  No fix exists if it was made again before this plugin first ran, since nothing that an earlier release stored names its topic's id. The other cases could be mended: by a claim as each partition opens, and by the id in the offset's note.

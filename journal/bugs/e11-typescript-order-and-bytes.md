@@ -20,9 +20,10 @@ A model tester of these fixes found both. Each test was seen to fail without its
   that stream, and gives it up if the stream has become shorter. If the stream is longer, a read with that success's token decides (`outcomes.test.js`). The Java client keeps no
   append, and so has no such mistake.
   It still goes first if the client remembers no success on the stream, or if others have refilled the stream and the credential cannot read. `outcomes.test.js` expects that.
-  **No client can prevent that order.** The append has no expected version, and its first try may still be on its way. If that arrives just after the recovery, it is stored ahead of the repeats, whatever the client does later,
+  **No later step of the client can prevent that order.** The append has no expected version, and its first try may still be on its way. If that arrives just after the recovery, it is stored ahead of the repeats, whatever the client does later,
   and the node cannot tell it from a new append, which it must take. Giving the append up would not remove that order, and would let a late try land behind later appends, against the order of calls.
-  Only a condition in the first try can, and the caller has one: an append with an expected version is never kept.
+  Only a condition in the first try can. An expected version is one. The guard that imports have would be another, as a second reader pointed out: HTTPS appends would have to take it, and the client would
+  ask for each shard's history before its first append. That is not built, and needs no stored format.
 - **An exported event of about 1 MiB of indented JSON did not import,** since `data_text` doubled its line. Above 256 KiB the line has `data_spacing` instead, which is half the data's
   size (`ImportAndListTest.aPrintedLineImportsExactlyHoweverLargeOrPaddedItIs`). Longer lines would not have helped HTTPS, and compression would let a small body fill a node's heap.
   A space at either end of a value is kept too.

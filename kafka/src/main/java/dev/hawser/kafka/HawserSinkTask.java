@@ -61,7 +61,7 @@ public final class HawserSinkTask extends SinkTask {
         mapper = new RecordMapper(config, settings);
         client = Settings.connect(config);
         claims = new TopicClaims(client, config.getString(HawserSinkConnector.HISTORY));
-        partitions = new Partitions(new WorkerConsumer(context), claims);
+        partitions = new Partitions(WorkerConsumer.of(context), claims);
         badRecords = new BadRecords(context, partitions, settings);
         clearance = new Clearance(client, config.getString(Settings.TENANT), mapper.recordsChooseTenant(),
                 config.getString(HawserSinkConnector.HISTORY));
@@ -146,6 +146,7 @@ public final class HawserSinkTask extends SinkTask {
     @Override
     public void open(Collection<TopicPartition> assigned) {
         partitions().open(assigned);
+        take(List.of());
         pauseWhileBehind();
     }
 

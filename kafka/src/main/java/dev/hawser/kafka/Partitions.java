@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Partitions {
     private final WorkerConsumer consumer;
     private final TopicClaims claims;
-    private final Set<TopicPartition> unopened = new HashSet<>();
     private final Set<TopicPartition> assigned = new HashSet<>();
     private final Map<TopicPartition, OffsetNote> notes = new HashMap<>();
     /** Every record before these is stored or reported, even if it is still held. */
@@ -29,21 +28,29 @@ final class Partitions {
         this.consumer = consumer;
     }
 
+    /**
+     * The consumer has just taken its positions, and Kafka drops a topic's notes with the topic, so this cannot wait. A note from another
+     * Kafka cluster came with an offset that was translated for this one.
+     */
     void open(Collection<TopicPartition> partitions) {
         assigned.addAll(partitions);
-        unopened.addAll(partitions);
+        consumer.committed(Set.copyOf(partitions)).forEach((partition, committed) -> {
+            OffsetNote note = committed == null ? null : OffsetNote.of(committed);
+            if (note != null && note.clusterId().equals(consumer.clusterId())) {
+                notes.put(partition, note);
+                claims.recall(note.topicId(), note.memo());
+            }
+        });
     }
 
     void close(Collection<TopicPartition> partitions) {
         assigned.removeAll(partitions);
-        unopened.removeAll(partitions);
         notes.keySet().removeAll(partitions);
         floors.keySet().removeAll(partitions);
     }
 
     /** Those whose offset is of an earlier topic with their name, so that they must be read from the start. It names each once. */
     Set<TopicPartition> remade() {
-        readNotes();
         Set<TopicPartition> remade = new HashSet<>();
         for (TopicPartition partition : assigned) {
             String id = consumer.topicId(partition.topic());
@@ -57,20 +64,6 @@ final class Partitions {
             }
         }
         return remade;
-    }
-
-    /** A note from another Kafka cluster came with an offset that was translated for this one. */
-    private void readNotes() {
-        if (!unopened.isEmpty()) {
-            consumer.committed(unopened).forEach((partition, committed) -> {
-                OffsetNote note = committed == null ? null : OffsetNote.of(committed);
-                if (note != null && note.clusterId().equals(consumer.clusterId())) {
-                    notes.put(partition, note);
-                    claims.recall(note.topicId(), note.memo());
-                }
-            });
-            unopened.clear();
-        }
     }
 
     /** Leaves out the records of {@code remade}, which may be of either topic. */

@@ -25,10 +25,15 @@ final class WorkerConsumer {
     private final Consumer<?, ?> consumer;
     private final Metadata metadata;
 
-    WorkerConsumer(SinkTaskContext context) {
+    WorkerConsumer(Consumer<?, ?> consumer, Metadata metadata) {
+        this.consumer = consumer;
+        this.metadata = metadata;
+    }
+
+    static WorkerConsumer of(SinkTaskContext context) {
         try {
-            consumer = (Consumer<?, ?>) field(context, "consumer");
-            metadata = (Metadata) field(field(consumer, "delegate"), "metadata");
+            Consumer<?, ?> consumer = (Consumer<?, ?>) field(context, "consumer");
+            return new WorkerConsumer(consumer, (Metadata) field(field(consumer, "delegate"), "metadata"));
         } catch (ReflectiveOperationException | ClassCastException e) {
             throw new ConnectException(
                     "This release of Kafka Connect does not show the sink its topics' ids, without which"

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Event;
 import dev.hawser.api.Limits;
 import dev.hawser.api.StoredEvent;
+import dev.hawser.testkit.KnownBug;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -150,6 +151,21 @@ class SinkIT extends Rig {
         sendRequests("second");
         runSink(2);
         assertTrue(hawser.events(name).getLast().event().id().startsWith(name + "#"));
+    }
+
+    /** The tenant is as a recovery leaves it that has kept a later topic's event, and lost the first one's claim on another shard. */
+    @Test
+    void aReplayAfterALostClaimStoresALaterTopicTwice() throws Exception {
+        sendRequests("first");
+        String id = name + "#" + broker.admin.describeTopics(List.of(name)).allTopicNames().get().get(name).topicId()
+                + ":0:0:" + time;
+        hawser.client.append(name, "a",
+                List.of(Event.json(id, name, "100").withOccurredAt(Instant.ofEpochMilli(time))));
+        worker.put(name, hawser.sink(name));
+        eventually(() -> assertTrue(
+                broker.committedBy(name) == 1 || worker.status(name).at("/tasks/0/state").asText().equals("FAILED")));
+        List<String> stored = hawser.data(name);
+        KnownBug.shows("expected: <[100]> but was: <[100, 100]>", () -> assertEquals(List.of("100"), stored));
     }
 
     /** An earlier release may have stored both clusters' records with plain ids. */
