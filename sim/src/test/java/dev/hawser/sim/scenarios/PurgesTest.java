@@ -164,7 +164,7 @@ class PurgesTest {
         long through = s.replica(s.c).log().archived().through();
         s.c.kill();
         purge.run();
-        s.world.archive.hide(name -> name.matches(EDITION));
+        s.world.archive.hide(name -> name.matches("purged/0/\\w+-1/.*"));
         s.isolate(s.c);
         s.c.start();
         s.run(SECOND);
