@@ -2,6 +2,7 @@ package dev.hawser.cli.admin;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.AdminClient;
@@ -128,8 +129,9 @@ class PutBackKeysTest {
             putBack(cluster, 1, 2, 3);
             cluster.start(1, 2, 3);
             cluster.awaitSaying("--put-back");
-            cluster.await("the quiet tenant's shard serves",
-                    () -> cluster.run("status --json").json().get("shards").get(1).get("leader").asInt() != 0);
+            // Its shard has lost nothing, and waits only because the archive has later orders.
+            assertNotEquals(0, cluster.run(leaked, new byte[0], "read quiet account --json").exit());
+            assertEquals(0, cluster.run("status --json").json().get("shards").get(1).get("leader").asInt());
             assertFalse(cluster.running(1).engine().isCurrent());
 
             // As if the command were interrupted once the directory is recovered.
