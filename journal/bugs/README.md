@@ -11,53 +11,51 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 
 | Kind | Row | What is open | Cause, or the next step |
 |---|---|---|---|
-| Loss | D3 | Below level 5 and with no archive, a shard whose members are all rebuilt begins again. | [Level 5 records each founding](rebuilt-shard-begins-again.md). |
 | Loss | D7 | With no archive, an older roster beside nodes added since (`CutOffNodesTest`)† | [A second reader checked the proof](d7-older-roster.md). |
-| Loss | D8, D13 | Whole bundles from before `archive set`, or from before a move that left no sign, serve until the put-back's command notices. | [They know of no place to ask](old-place-and-old-era-pass-for-current.md). |
-| Loss | D10 | Late orders below level 5, or from an earlier command with a wrong clock | Those name no entry. |
-| Loss | D15 | The sink drops a remade topic's identical record (`SinkIT`). | [A design outside Connect's interface](d15-sink-drops-records.md) is not built. |
-| Leak | X2 | Between a put-back and its command, a shard apart from the directory serves a key that the archive revokes (`PutBackTest`). | Not tried |
-| Gone | G3 | `occurred_at` in a node's index (`RemovedAnswersTest`), and in volumes of level 4 (`TenantVolumesTest`) | [The purge must write the index anew](g3-occurred-at-outlives-the-purge.md), which may need a format. |
-| Gone | G6 | A put-back or a recovery undoes an erasure that the archive has and that is not yet purged. | By reading. It should be kept as holds are. |
-| Gone | G4 | An object from a backup, or a late S3 request, stays until the next purge. | [The limits](../purge-records.md#limits) |
-| Gone | G10 | Expiry waits after most clocks were fast (`RemovalOrdersTest`). | [Two fixes lost data, and were undone. A third needs a format](g10-events-outlive-their-retention.md). |
-| Wrong | J24 | An accepted loss skips, if every record of a put-back is lost (`FeedsAcrossHistoriesTest`). | [A design that needs a format](j24-accepted-loss-after-an-unseen-put-back.md) |
-| Wrong | E3 | A feed of all tenants is not told of a lost tenant (`GivenUpEventsTest`). | [More](e3-lost-tenants-cursor-goes-on.md) |
-| Wrong | J35 | The lag gauge misses shards that share no node with the position's (`PositionLagsTest`). | [It needs a peer message](j35-lag-gauge-only-samples.md). |
-| Wrong | D16, E9, E11 | An HTTPS import across a recovery; a dead letter that is also stored; the source's order without transactions; TypeScript's unknown append where it remembers no success | Their files |
-| Wrong | E7 | Orders that destroy nothing, or an earlier command's, can commit late (`RemovalOrdersTest`). | [More](e7-order-reported-as-failed-or-absent.md) |
-| Wrong | new | [A recovery stores a refused append](recovery-stores-a-refused-append.md) (`OverruledTailTest`). | It could set that tail aside, and acknowledged events with it. |
-| Wrong | J21†, J28†, J30† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`) | A second reader checked J21's and J30's. |
-| Wrong | N3 | In a store's outage, a late repeat of a trimmed save that changes nothing is stored again (`SavesInAnOutageTest`). | [More](n3-saves-and-listings-need-the-store.md) |
-| Wrong | J25, J34 | Only for what level 4 archived (`ShardPurgeTest`) | Old bases cannot change. |
-| Security | J43, X2 | A drill on a file server's other mount; the command of `dd38d47e` cannot revoke | [More](j43-j45-what-the-limits-cover.md) |
-| Stall | N6 | `frames-in-flight` has not passed. **New since `66bfdd3c`:** `node remove` is refused while two members are seconds behind. | [Keep the first look's mark](n6-frames-in-flight.md). The full size needs the whole machine. |
-| Stall | N5 | `bench/hour` has not been run. Appends fail beside a copy (J50). | Not reproduced |
-| Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J70, J72 over HTTPS, J74, J76 to J78, J80 to J83; two kinds of save in an outage | Most were not tried. The README names their tests. |
-| Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again. | Archiving and later purges go on. |
-| Checks | Y3, Y4, Y6 | The simulator's operator lacks the put-back's protections, the purge's check and last copies. J97, J101. The manual's contradictions about zones, damaged replicas, the rules of compatibility and what needs level 4 were only partly mended. | |
+| Loss | D8, D13 | Whole bundles from before `archive set`†, or from before a move that left no sign, serve until the put-back's command notices (`PutBackTest`). | [The proof](old-place-and-old-era-pass-for-current.md) does not cover nodes that are lost in the move's first second, or that restart without the old server's keys. Those can be mended. |
+| Loss | D10 | Late orders below level 5 (`LateOrdersTest`) | [The proof](d10-late-order-ends-a-hold.md) holds for an earlier command, or a wrong clock. |
+| Loss | D16 | A connector that starts between a put-back and its command (`PutBackIT`) | [More](d16-writers-pass-a-recovery.md) |
+| Loss | D15 | The sink drops the identical record of a topic that was made again before it had a claim. A recovery that loses the claim has the replay stored twice (`SinkIT`). | [The proof](d15-sink-drops-records.md) holds only from before this plugin's first run. |
+| Leak | new | A member that forges a save learns that tenant's names on other shards (`PositionLagsTest`). | [More](j35-lag-gauge-only-samples.md) |
+| Gone | G6 | Expired events return after a recovery, until expiry is resumed. A put-back that served by `--without-archive` and outgrew the archive loses its erasures. | [More](g6-recovery-undoes-an-erasure.md) |
+| Wrong | J35 | The lag gauge misses distant shards of a filtered feed (`PositionLagsTest`). | [Asking would leak names](j35-lag-gauge-only-samples.md). |
+| Wrong | E11 | TypeScript's unknown append, where it remembers no success | A second reader broke the proof: plain HTTPS appends could carry `history`. |
+| Wrong | E7 | An order's last entry can commit late (`RemovalOrdersTest`)†. | [A second reader checked the proof](e7-order-reported-as-failed-or-absent.md). |
+| Wrong | new | [A recovery stores a refused append](recovery-stores-a-refused-append.md) (`OverruledTailTest`). | No code was tried. Setting that tail aside would take acknowledged events with it. |
+| Wrong | J21†, J28†, J30†, D16† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`); an HTTPS import that omits `history` | Second readers checked all but J28's. |
+| Wrong | J24, J25, J34, G1† | Only below level 5, or for what level 4 archived (`ShardPurgeTest`) | J25's rest was not tried. [The limits](../purge-records.md#limits) |
+| Security | J43, X2 | A drill that cannot reach the real archive by its first name; the command of `dd38d47e` beside a newer kind of key (`RuleCommandsTest`) | [More](j43-j45-what-the-limits-cover.md) |
+| Stall | N6 | `frames-in-flight` passed 1 of 3 runs on 15 nodes. | [Every run](n6-frames-in-flight.md) |
+| Stall | N5 | `bench/hour` failed twice, at minutes 26 and 36. | The first cause is mended. [The second is CPU that grows with the archive](../the-hour.md). |
+| Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J72 over HTTPS, J74, J76 to J78, J80 to J83, J97; saves whose ids do not rise, in an outage; a shard that is full of 20,000 rules | Most were only read. J60, J61, J69, J80, J81 and J83 have no test. J54, J56, J58 and J62 would need a format. |
+| Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again. A leader that can list the store but not write keeps its shards. | Archiving and later purges go on. |
+| Checks | Y3, Y4 | The simulator's seeds remove nodes by force, and forge no deltas or lapses. | Scripted tests cover each. |
 
 ## Fixed
 
 | Kind | Rows |
 |---|---|
 | Losses | D1 to D16 and G1, but for the above |
-| Removals | G2, G5, G7 to G9, J26; G3, G4, G6 and G10 but for the above |
+| Removals | G2 to G10, J26, but for the above |
 | Security | X1 to X6 and J42, but for the above. [Stated limits and promises cover J44, J45 and the rest of J43](j43-j45-what-the-limits-cover.md). |
-| Wrong answers | E1 to E12, J29, J31, J33, J105, but for the above |
-| Stalls and checks | N1, N2, N4, N5's archiving and index, most of N3, J63, J71, J73, J72 in Java; Y1, Y2, Y5, most of Y3, J92, J95, J96, J99. A tester's copy of the rig caught Y7's planted fault. |
+| Wrong answers | E1 to E12, J24, J29, J31, J33 to J35, J105, but for the above |
+| Stalls and checks | N1, N2, N4, N5's archiving, trims and index, most of N3, J50, J63, J70, J71, J73, J72 in Java; Y1, Y2, Y5, Y6, most of Y3, J92, J95, J96, J99. A tester's copy of the rig caught Y7's planted fault. |
 | New finds | Each has a file whose name begins with no row's. What testers broke in a fix is in that fix's file. |
+
+Of J101's two deleted plants, `old-log-undoes-a-purge` is the second. The first, a row that stays steady in a new role, still has no test.
+
+Three promises have changed. A page may end at 16 MiB (LM4), `usage` gets 503 until it has counted (RD11), and a save whose id does not rise can be refused in a store's outage (FD26).
 
 ## Gaps in the checks
 
-- **No tester has aimed at** the newest fixes to the connectors, TypeScript, import, export and the gauges; the pacing of appends, full disks and small volumes; the fixes of what the last testers broke; or X1, X4 and X5. The two scripts on a lost tenant's holds were not rerun after their fix.
-- **Not seen to fail without their fixes:** J42's two tests and the drill's `archive set`; the signs of a move; J30's; `GapsTest` in its new form; `CommitWaitsTest`; `WaitsTest`; five of the purge's; the second fixes to orders.
-- **No test in the repository:** J8; a purge beside a move; a replaced cluster's scrub; `usage` after erasures; `node lost` beside blank old nodes; X5's saves that are already stored.
-- **Scripts** ran once each, mostly without variants or controls. The whole set has not run on one build. Those of D1 to D9 were not rerun after the later fixes to restarts.
-  Of the 134 scripts of earlier releases, the first 107 by name ran on `39450d67`, and 103 were right. Two could not fetch their packages inside a namespace. Two need a new step:
-  `signup-retry-gets-anothers-key` now gets a definite 503, and in `restore-takes-revoked-copy` the two copied nodes wait for the third, which was not traced.
-- `sim/plant` has run only for some new patches. All apply.
-- `ReadersTest` has no purge, trim or put-back, is not fully deterministic, and missed two finds. Torture never kills a purge. The simulator's store forges no deltas.
+- **No tester has aimed at** the fixes of what the last three testers broke, the pace of appends on real full disks, or X1, X4 and X5.
+- **Not seen to fail without their fixes:** five of the purge's tests, some of the second fixes to orders, and `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys`.
+- **Scripts** ran once each, mostly without variants or controls. The whole set has not run on one build. On `6883bccf`, 73 of this list's ran in a row, and 71 were right. The other two, of G10 and X2, are right since.
+  Those of D1 to D9 and most of G were not rerun after that. Four of G4 pass with `hidden`, two of G2 by a refusal, and the spool's whatever the spool holds, so they show little.
+  Of the 134 scripts of earlier releases, the first 107 by name ran on `39450d67`, and 103 were right. Two could not fetch their packages inside a namespace.
+  `restore-takes-revoked-copy` has a new step since, and `signup-retry-gets-anothers-key` needs one, as it now gets a definite 503.
+- `sim/plant` has run only for some new patches.
+- `ReadersTest` has no put-back, and is not fully deterministic. The first purge's rewriting of an index, and the making of lost heads, have run only on small shards.
 - [The second readers](replaced-tests.md) list the checks that are still looser than they were.
 
 ## Costs
@@ -75,11 +73,22 @@ None was timed, but for the table below.
 | G6 | Each erasure forces a volume, and is unknown while the store is down. |
 | E3 | On a shard that was ever restored or recovered, a new position cannot start at the end until a reset creates it. |
 | E5 | `usage` gets 503 until the replica has counted. |
-| E7 | A second entry for each order that destroys events |
+| E7 | A second entry for each order that destroys events or can be undone, and a third from an earlier command |
 | N2 | A page may end once it has read 16 MiB. |
-| N5 | A node's lasting rate of appends is its rate of archiving. Trims run at normal priority. Less log is kept. |
+| N5 | A node's lasting rate of appends is its rate of archiving. Appends also slow in the last minute before a majority's disks would fill. Trims run at normal priority. Less log is kept. |
 | J42 | The operator fetches a line from each node that is enrolled. |
-| X2 | Small extra requests for each page that was read ahead |
+| X2 | Small extra requests for each page that was read ahead. Restarted members that are cut off from every node with the archive's last orders wait. |
+| Formats | Level 5 has bases of format 3, data folders of format 5, records of purges, foundings, lapses and cold starts, and two messages between peers. |
+| D2 | A member that counts for a removal or a stop may be up to 10 s behind. |
+| D3 | Below level 5, a shard that got a tenant before most of its members first started needs `--accept-loss`. |
+| D15 | The sink stores a claim for each tenant and topic, commits at once for bad records, and reads three private fields of Kafka's. |
+| E9 | Without transactions the source sends one event of a stream for each round trip. |
+| G3 | Each wipe writes a node's files of keys again. The first purge at level 5 writes a shard's whole index anew, and feeds by time then skip nothing of level 4. |
+| G4 | Each `erasure list` has a majority list the shard's objects, and says `hidden` while the store is down. |
+| G6 | A recovered shard is down until its erasures are made again. Each volume costs one more listing. |
+| G10 | While a stopwatch runs, an idle shard writes up to 300 entries, and then one an hour. |
+| J24 | A reader that accepts a loss gets the shard again if all members restarted within the lost part. Guarded writers have one write refused after each such restart. |
+| J35 | A survey of lag calls other nodes. A node can learn when any shard took an event. |
 
 `bench/run skewed:50000`, with `TMPDIR=/dev/shm MEASURE=6 SETUP=5 WARMUP=5`, ran three times in turn on 32 cores. It has no archive and no HTTPS, so it shows none of the costs above.
 
@@ -97,33 +106,37 @@ The later fixes were compared in two such sets. In the first, the host kept `ded
 | A read's p99, ms | failed, 4.2, 3.4; then 4.9, 3.1, 2.6 | 6, 4, 12; then 2.9, 3, 2.9 |
 | The nodes' CPU, µs an append | failed, 207, 184; then 264, 195, 191 | 258, 221, 200; then 203, 197, 182 |
 
+One more set compared `2ac0a3da`. The host kept the first run of `66bfdd3c` waiting for cores.
+
+| | `66bfdd3c` | `2ac0a3da` |
+|---|---|---|
+| An append's p99, ms | 44 (a miss), 12, 12 | 15, 15, 13 |
+| A read's p99, ms | 4, 2.8, 2.7 | 3.1, 3.7, 2.9 |
+| The nodes' CPU, µs an append | 235, 187, 189 | 194, 187, 194 |
+
 ## Untried leads
 
-Besides these, J106 to J111 and many leads of the first testers are untried.
+Besides these, J106, J108 to J111 and many leads of the testers are untried.
 
 **Copies, recoveries and restores**
 
-- `LastReadings.ofCertified` reads only what the store or its own log certifies. If the store lost later volumes that the others have trimmed, a found disk may drop the last copy.
-- A start ignores `missedRuns` beside an old snapshot. `takePeersAnswer` was not tried beside `--without-archive`, nor a restore without both certificates and bases.
+- A log that retired keys misled still drops its uncertified end. A start ignores `missedRuns` beside an old snapshot. A restore without both certificates and bases.
 - `--without-archive` at a place that the archive has left skips the check for purges. A profile whose key is newer than the copies cannot run a put-back.
-- A restore does not name a minority of old nodes that answers. A replaced cluster that runs on can upload new volumes with erased events.
-- Drains beside a damaged store; an upgrade in the middle of a purge; an abandoned swap of addresses; a leader without the store never hands over.
+- Drains beside a damaged or absent store; `node address` beside an outage; an abandoned swap of addresses.
 
 **Purges and orders**
 
-- A lost tenant with events only from before level 4, or created again under another name. A purge while the only sound copy's node is silent.
-- A forged mark still counts for a base that an earlier release swept. A forged object in a shard's folder blocks `gone` until it is deleted.
-- Damage in long merges or cold heads. Each erasure fetches all of its shard's heads again. An erasure does not flush the directory.
-- `retention resume` is not announced. `hold release` gives no order if it sees no hold, so it cannot void a late `hold add`.
+- A table that is damaged between the nodes' reading and a purge's `begun` stays damaged. After a purge beside a silent node with the only sound copy, that node cannot write the object again.
+- A purge's mark whose own base is lost stops the repair of that volume. A lost `acme` that is deleted beside a live `acme (lost)` shows as that tenant's gap in a feed of all.
+- A lost tenant that is created again under another name. A majority of fast clocks still expires events early, which a stopwatch that always ran could bound.
 
 **Readers, clients and connectors**
 
 - If a dead worker's saves are lost with its events, nobody can be told. A program that loads a position itself, and then starts at the end, skips after that is lost.
-- An exception in a follower's fetch leaves that shard unread. `leave` after a lost joining; tickets across skewed clocks; a fenced save in a recovered tail.
-- A tenant whose name Kafka refuses stops a source with `{tenant}`. `metadata_base64` in a printed event does not import. The TypeScript package of `66bfdd3c` was not run on new nodes.
+- `leave` after a lost joining; tickets across skewed clocks; a fenced save in a recovered tail. A `HistoryGuard` whose sender throws never answers.
+- A worker-wide `consumer.auto.offset.reset` is not seen by the sink. A tenant whose name Kafka refuses stops a source with `{tenant}`. `metadata_base64` in a printed event does not import.
+- With a stream erased every 1.2 s, 10 of 55 exports failed and asked to be run again.
 
 **Stalls**
 
 - Receipts read entries outside their turns, and a payer's lookups are not paced. A retried batch of 1,000 large entries begins again at each try.
-- A store slower than a volume in 20 s counts as down, and paces nothing. A member whose trims fall behind does not slow its leaders.
-- Writes stalled for up to 48 s in runs of the promise check on three crowded cores, before and after the fixes. That was not traced.

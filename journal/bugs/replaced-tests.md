@@ -1,5 +1,95 @@
 # The tests that the fixes changed
 
+## From `6883bccf` on
+
+Five models each read another's changed and removed lines of tests, checkers and planted bugs, and its proofs. They ran almost nothing. Changes after `c123ed17` have had no second reader.
+
+### Orders, clocks and gauges
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PositionLagsTest.oneWhosePlaceARecoveryHasLost` | Deleted in `ae15095f`, and not listed | **Looser**, evidently a slip in a merge. The reader put it back. |
+| `RemovalOrdersTest.clocksThatWereOnceFast...` | The expected failure is now an assertion. | Stricter |
+| `RemovalOrdersTest.clocksThatAreAllSlowForAWhileAgeNothing` | No alarm is asserted. | Rightly different. It still allows no removal, and `WrongClocksTest` asserts the alarm below level 5. |
+| `RemovalOrdersTest.anOrderThatExpiresWhileItWaitsToCommitHasNoEffect` | `CreateTenant` for `SetRetention` | Rightly different. No test shows the other half of the open bug, a second copy that commits late. |
+| `LateOrdersTest.anOrderThatNamesNoEntry...` | Three dates, the hold's survival, and the renewal | Stricter |
+| `SavesInAnOutageTest.soIsOneThatChangesNothing` | Replaced by a save with filters at hand, and a refused repeat | Stricter on doubles. Looser on availability, as its author says: without filters a new save that changes nothing is refused. |
+| `OnlyOrderedIsRemoved`, lapses | A new check against true time | Not looser, but it passes any lapse in a skewed shape, whose clock rates are bounded and could be allowed for. |
+| The directory's `TestCluster.run`, `Removing.orderWithDate` | They name an entry, and send both copies. | Rightly different |
+| The node's `TestCluster.order` | Undated | Rightly different. Only the command's tests now send dated orders to real nodes. |
+| `LostPlacesTest`, `outcomes.test.js`, late saves | More cases, and another client resets. | Stricter |
+| `ConsumersTest`, `TenantRulesTest`, four planted patches | A new argument, a helper, and moved lines | As strict |
+
+| Proof | Verdict |
+|---|---|
+| E7: an order's last entry can commit late | It holds. A majority may have the entry before any deadline, and nodes must agree from the log alone. |
+| D10: late orders below level 5 | It holds for the nodes, and so where both commands are old. It does not treat a new command's `hold add`, which could wait until every earlier order has expired, and then look again. That would close the case for clocks within their limit, at a cost of minutes. So the dagger needs the words "with an earlier command, or a wrong clock". |
+
+### Recoveries
+
+| Change | Verdict |
+|---|---|
+| `Operator.comesTooEarly` | Rightly different, and narrower. Below level 5 no seed now gives a tenant to a shard that has not begun. That case used to serve and now needs `--accept-loss`; the cost is recorded, and no test shows that the recovery then works. |
+| `restore-takes-revoked-copy`: `node vouch --without-archive` | Rightly different. The script hides the store, and its verdict is unchanged. |
+| `LostMajorityTest` at level 4; `mayGo` moved to `Keepers`; `UnknownCopiesTest.rebuild`; `RestoredClusterTest` | Stricter, or only moved |
+| `PutBackTest.aShardApartFromTheDirectoryServesNoKeyThatTheArchiveRevokes` | Stricter: an expected failure now asserts the refusal and its reason. |
+| `OtherPlacesTest` | Stricter: two more assertions, and none removed |
+| `Erasers.requireHidden`, `Salvager` | New checks. The first is waived only after a false `--without-archive`, as the check of flushed events is. It passes on any refusal, so it does not show that a node answered. |
+| Seven refreshed patches | The same bugs and the same checks. Three of them now also skip the wait for orders, which `shard-stands-behind-the-directory` plants alone. |
+| Proof: whole bundles from before `archive set`, or from before a move with no sign | **It holds** for bundles from before `archive set`, for an old place that cannot be written until the move ends, and for a move by an earlier release: the two runs give the nodes the same bytes. **It does not cover** the two other cases in that file. Nodes that are lost in the move's first second: the command could wait for the sign before it reports the move. A restarted node with no keys for the old S3 server: it could keep them. Those two take no dagger. |
+
+### Clients and connectors
+
+| Check | Change | Verdict |
+|---|---|---|
+| `SinkIT`, a remade topic | It expected a failed task and a generation, and now all four records with no step. The old expectation has a test of its own. | Rightly different. The moved test keeps the failure, its message and the offset of 0. |
+| `SinkIT`, the identical record | An expected failure became an assertion, with one more for the redelivery. | Stricter |
+| The Kafka rig | The session's settings moved from the worker to each sink. | The same values |
+| `BatcherTest`, `ImporterTest`, `SourceIT` | New types and a helper | As strict |
+| `FeedsAcrossHistoriesTest`, J24 | It expected 0, and now the last entry before the put-back. | Rightly different. That index is exact, and is read from the log before the copy goes on. With the record archived it is still 0. |
+| `GivenUpEventsTest`, all tenants | It expected 0, and now the entry before the lost tenant's. | Rightly different. A new test shows that nothing is skipped from there. A tenant's own feed is still 0. |
+| `SavesInAnOutageTest.end` | The cursor comes from a feed. | Stricter: it now has the salt. |
+| `outcomes.test.js`, an unknown append | The token is read first. | Rightly different. Five cases with exact sequences, as before. |
+| `ReadYourWrites.checkSalt` | New | Strict again, but for a call during which its node hears of level 5. It shows that a salted anchor differs from the plain one; `checkFeed` shows that it is the right one. |
+| Four planted patches | Rebased | Each plants the same fault. |
+
+| Proof | Verdict |
+|---|---|
+| D16: an HTTPS import that omits `history` | **Holds.** Its part has the bytes of a new import, which must be stored. |
+| D15: a topic made again before it has a claim | **Holds only for a topic that was made again before this release's plugin first ran.** Below level 5, or after a restore that lost the claim, the plugin has seen both ids, and has committed the first beside its offset. That those cases are open is a choice of where the claim lives. The dagger should name the first case alone. |
+| E11: TypeScript's unknown append with no remembered success | **Does not hold as stated; no dagger.** It shows that a *late first try* cannot be stopped by a client of today's HTTPS API. But the test's order comes from the client's own second try, and a first try could carry a condition without the caller: the guard of its shard's history, which Java and `POST /v1/import` already send. That needs `history` on plain HTTPS appends, and one question for each shard. It is open and not built. |
+
+### The purge
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RemovedAnswersTest`, `occurred_at` in a node's files | The expected failure became a plain assertion. | Stricter |
+| `TenantVolumesTest.noRowGivesAwayWhenAnEventOccurred` | The case of level 4 is gone. | Rightly different. `EarlierRowsTest` makes the same search after a purge, and looks for the bytes too. |
+| `TrimTest.checkGone` | Entries of the same size have times of their own, which are sought too. | Stricter |
+| `ShardPurgeTest`: stops, overtaking, swapped keys, marks | Each keeps its cases, and gains one or an assertion. | Stricter |
+| `RemovingShard` | Its sweep has the shard's level, and its rulings the shard's time. | Rightly different |
+| `DamageAfterPurgeTest` | Eight volumes were added before a purge, and taken out again by the next fix. | As strict as at first |
+| `sim/run --erase` | Every fourth seed begins at level 4. | Wider, with the same checks. Those seeds are no longer the runs that they were. |
+| `purge-keeps-old-heads`, `purge-takes-live-heads` | Only names changed. | The same faults |
+| `ShardPurgeTest`, two `assertNull(removing.gone)` | Removed | Rightly: they asked the fixture. The purge's own outcome is still asserted beside each. |
+| `PurgeRecordsTest.anOldDiskWritesNothingBack…` | It shares a script that hides editions, and no longer their claims. | Slightly looser, since the old disk sees more of the purge. The reader ran it with the claims hidden too, and it passes. |
+| `Purger` | It releases holds only if the store has a lost history. | Stricter |
+
+**The dagger for a forged mark on a base that `66bfdd3c` swept holds.** The reader tried two ways to tell it from a real purge. A missing original with no edition is also what a store that loses an edition shows.
+And a node that still has the log could be an old disk.
+
+### Stalls
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ArchivePaceTest.play` | Its members have disks of 64 MiB. | Rightly different: the slack now follows the disk. No assertion changed, and a new case has the large disk. |
+| `HistoriesTest.aCallThatHangs…` | An assertion became an expected failure with the same condition. | As strict. It accepts only its own message. |
+| `SmallFlushesTest.flush` | It waits 60 simulated seconds in place of 30. | As strict in effect: the old test's bound is a ratio, which is unchanged. |
+| `ClusterDiagnosisTest.anEarlierLook…` | The first look's mark ended with the term, and now ends with the history. | Rightly different: committed entries outlast a leader. A new case covers a look that no majority answered. The test is new. |
+| `RenewalTest` | Its set-up is shared. | The same. Its new expected failure sleeps 1 s, so on a busy machine it could go on passing after a fix. It cannot fail falsely. |
+| `OtherPlacesTest`, `Liar`, `Samples` | Additions | Stricter |
+| Plants `count-a-member-that-trails`, `ask-a-full-member-to-seal`, `appends-outrun-the-archive` | They follow moved lines. | The same faults. Nobody has run them since. |
+
 ## From `2c47d8be` to `3669ebf8`
 
 A model read the changed and removed lines of the tests, the simulator, torture, the planted bugs and the bugs' scripts, but for the readers' changes, which it wrote. Of lines that were only added it read

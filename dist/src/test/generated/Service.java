@@ -60,7 +60,7 @@ final class Service {
         same(DATA, page.getEvents().getFirst().getMetadata());
         same("AP8=", page.getEvents().getLast().getDataBase64());
         same(null, page.getNext());
-        same(1, api.importEvents("{\"tenant\": \"java\", \"stream\": \"z\", \"id\": \"é\", \"data\": 1}\n", null)
+        same(1, api.importEvents("{\"tenant\": \"java\", \"stream\": \"z\", \"id\": \"é\", \"data\": 1}\n", null, null)
                 .getWritten());
         same(S, api.listStreams(T, S, null, null).getStreams().getFirst().getName());
         new ApiClient().getObjectMapper().writeValue(new File(T + ".receipt"), api.receipt(T, "z", null, "é"));
