@@ -26,6 +26,8 @@
 - **Rejected.** The last token in each write, for which the leader would read its disk, or the archive, before each append.
 - **Test.** `FeedsAcrossHistoriesTest.aWriterGoesOnAfterARestartOnlyIfItsWritesAreKept`.
 - **Cost.** After a restart of all of a shard's members, each writer has one write refused, and asks one question.
+- **What a tester broke.** Copies from before `cluster upgrade` list no cold start, and a model tester's import ended well with a hole. A node below level 5 now refuses a guarded write, and confirms nothing to a writer that has had a guard
+  (`aGuardedWriteIsRefusedAfterAPutBackToBeforeTheUpgrade`, `ImporterTest`). If the level is raised again before the recovery, a writer that was idle throughout still passes.
 - **A wrong first fix.** The waiting task never asked again, and so never failed. The tester's script showed that, and `PutBackIT` has it.
 - **Open** (`PutBackIT`). A source without transactions that starts in that time is not told, if the loss is past its last offset. To mend both, the guard's text could go with each offset. Beside a sink's it fits only about 100 shards.
   A sink's task that starts between the put-back and its command knows nothing of what earlier tasks stored. It loses nothing, since it fails at the recovery, but the replay then comes behind what it has written.
@@ -38,5 +40,5 @@
 | `Importer.confirm` had no time limit in a sink's `put`. | Real. It keeps to the time of `flush`. | `ImporterTest.aFlushKeepsToItsTimeWhileARefusalWaitsForAShard` |
 | A sink whose converters change gets `id_conflict` for redeliveries. | By reading, it does, and nothing is lost. But the message advised a new generation, which would store the topic twice. It now names both causes. | None |
 | A guard missed a lost tenant whose shard needed no recovery. | Real. It now names the directory's history too, so any recovery of the directory stops these writers. A leader that is still copying that history cannot check it, and the writer's next question then does. | `GivenUpEventsTest.aGuardedWriterDoesNotGoOnInATenantThatTookALostOnesName`, `ImporterTest.itDoesNotEndWellAfterARecoveryOfTheDirectory` |
-| Just after `cluster upgrade`, a node that is behind gave a false `lost_in_restore`. | Real by reading: it called the history unknown. A node now always names it, and says apart from that whether guards are taken. | `ImporterTest.aNodeThatHasYetToHearOfTheUpgradeReportsNoLoss` |
+| Just after `cluster upgrade`, a node that is behind gave a false `lost_in_restore`. | Real by reading: it called the history unknown. A node now always names it, and says apart from that whether guards are taken. | `ImporterTest.aNodeThatHasYetToHearOfTheUpgradeReportsNoLossAndConfirmsNothing` |
 | A recovery between the parts of an HTTPS import goes unnoticed. | Real. A part now takes the `history` of the reply before it, which is the guard's text, and the manual's example passes it on. For a caller that does not, no fix exists: its part has the same bytes as an import of its own, which must be stored after a recovery. | `ImportAndListTest.aPartIsStoredOnlyInTheHistoryOfThePartBefore` |

@@ -32,6 +32,8 @@ import java.util.function.Function;
  */
 public final class HistoryGuard {
     private static final int QUESTIONS_AT_ONCE = 16;
+    private static final Reply.Failure BELOW_THE_LEVEL = Reply.Failure.of(ErrorCode.BEHIND,
+            "a node is below level 5 again: it has yet to hear of the upgrade, or has been put back to before it");
     private static final Reply.Failure RESTARTED = Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN,
             "all of a shard's members have restarted");
 
@@ -131,6 +133,8 @@ public final class HistoryGuard {
                 throw HawserException.of(Reply.Failure.ofAnotherDirectory());
             } else if (first == Anchor.UNKNOWN) {
                 return first;
+            } else if (!now.guards()) {
+                throw HawserException.of(BELOW_THE_LEVEL);
             } else if (!written.computeIfAbsent(shard, unwritten -> new WrittenParts(now.last())).goOnIn(now)) {
                 throw HawserException.of(Reply.Failure.of(ErrorCode.LOST_IN_RESTORE, "shard " + shard
                         + " has been put back to an older copy, which may lack earlier writes; begin again once it is recovered"));

@@ -177,11 +177,13 @@ class ImporterTest {
     }
 
     @Test
-    void aNodeThatHasYetToHearOfTheUpgradeReportsNoLoss() throws InterruptedException {
-        Importer importer = importer(Duration.ofMinutes(1), ImporterTest::stored);
+    void aNodeThatHasYetToHearOfTheUpgradeReportsNoLossAndConfirmsNothing() throws InterruptedException {
+        Importer importer = importer(Duration.ofMillis(300), ImporterTest::stored);
         add(importer, 10, 1);
         importer.flush();
         guards = false;
+        assertThrows(OutcomeUnknownException.class, importer::finish);
+        guards = true;
         importer.finish();
         history++;
         assertEquals(ErrorCode.LOST_IN_RESTORE, assertThrows(HawserException.class, importer::finish).code());

@@ -231,7 +231,9 @@ public final class RequestHandler {
             return false;
         }
         int recoveries = lostTokens.directoryHistory();
-        return recoveries != Anchor.UNKNOWN && recoveries != guard.directory();
+        // Its writer has seen level 5, so a current directory that is below that has been put back.
+        return directory.level() < Build.FIFTH_LEVEL
+                || (recoveries != Anchor.UNKNOWN && recoveries != guard.directory());
     }
 
     private static boolean makesClaim(Request request) {

@@ -13,11 +13,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.HawserException;
 import dev.hawser.client.HistoryGuard;
 import dev.hawser.client.Importer;
+import dev.hawser.directory.Build;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
@@ -239,6 +241,17 @@ class FeedsAcrossHistoriesTest {
             assertEquals(areLost ? 1 : 2, assertInstanceOf(Reply.Page.class, s.ask(s.leader(s.nodes),
                     new Request.Read(s.key, Stage.TENANT, "imported", 0, 9, false, null))).head());
             s.endsDown();
+        });
+    }
+
+    /** Level 4 lists no cold start. */
+    @Test
+    void aGuardedWriteIsRefusedAfterAPutBackToBeforeTheUpgrade() {
+        Stage.playAtLevel(Build.FOURTH_LEVEL, SHAPE, s -> {
+            s.endChecks();
+            Stage.assertRefused(
+                    s.ask(s.leader(s.nodes), s.newAppend().guarded(new Guard(Anchor.ORIGINAL, Anchor.ORIGINAL, false))),
+                    ErrorCode.LOST_IN_RESTORE);
         });
     }
 
