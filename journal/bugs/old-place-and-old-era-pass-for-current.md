@@ -24,5 +24,6 @@
   | Refuse a move until the old place has the sign | A dead store is the main reason to move. It would take an operator's word, and leave the same case. |
   | Wait for an operator after every total restart | It ends a promise. |
 
-  An old place gets no sign if it is down until the move is ended, if the nodes are lost in the move's first second, or if an earlier release made the move. Between two S3 servers, a node that has restarted has no keys for it.
+  The proof covers an old place that is down until the move is ended, and a move by an earlier release. A second reader, a model, pointed out two cases that it does not cover, and that are open:
+  nodes that are lost in the move's first second, for which `archive set` could wait for the sign; and a move between S3 servers whose nodes restart first, for which a node could keep the old keys.
   `--without-archive` at such a place skips the checks for purges and erasures, as the operator's word that the disks need none.

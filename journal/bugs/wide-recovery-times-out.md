@@ -7,4 +7,4 @@
 - **Test.** `PutBackOrdersTest.aNodeIsAskedForNoMoreSearchesThanItMakesAtOnce`.
 - **Cost.** A few more listings for each call.
 - **Beside it.** The same limit stopped a small cluster's recovery after 240 signups, since `DirectoryTree` fetched one object at a time. It now fetches 32 together (`ForkTest.theDirectorysObjectsAreFetchedTogether`).
-  The limit of 40 s a call stays, so a directory of many thousands of packs would still meet it.
+  Another tester met it with 200 erasures to keep, whose certificates and entries are now read 32 at a time (`KeptErasuresTest.manyAreReadSideBySide`). A call may now last ten minutes, since the node itself gives up on a store that hangs.

@@ -6,6 +6,7 @@ import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchivedRemovals;
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
@@ -13,15 +14,23 @@ import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the erasures that the archive has and a copy of a shard may lack, which a recovery from that copy must keep. */
-public record LaterErasures(ShardObjects objects, StoreGate gate) {
+/**
+ * Finds the erasures that the archive has and a copy of a shard may lack, which a recovery from that copy must keep.
+ *
+ * @param atOnce how many objects it reads side by side, since each erasure has a volume of its own. With 1 it starts no thread.
+ */
+public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
+    private record Listed(@Nullable ArchiveCertificate certificate, String damage) {}
+
     /** {@code damage} says why there may be more, or is empty. */
     public record Found(List<Removal> erasures, String damage) {}
 
@@ -38,23 +47,35 @@ public record LaterErasures(ShardObjects objects, StoreGate gate) {
         PageReader pages = new PageReader(shard, objects, PageReader.cacheForScans(1));
         Set<Hash> covered = new HashSet<>();
         Set<Removal> found = new LinkedHashSet<>();
-        List<String> damage = new ArrayList<>();
-        gate.catalog().certificates(shard).takeWhile(item -> Catalog.through(item) > shared).forEachOrdered(item -> {
-            boolean isNewest = covered.isEmpty();
-            ArchiveCertificate certificate = Fetch.unlessDamaged(() -> gate.certificate(shard, item),
-                    isNewest ? damage::add : _ -> {});
-            if (certificate == null || !gate.isInForce(certificate)) {
-                return;
+        String damage = "";
+        for (Listed listed : each(gate.catalog().certificates(shard).takeWhile(item -> Catalog.through(item) > shared),
+                this::read)) {
+            if (listed.certificate == null) {
+                damage = covered.isEmpty() && damage.isEmpty() ? listed.damage : damage;
+                continue;
             }
-            ArchiveStatement statement = certificate.statement();
+            ArchiveStatement statement = listed.certificate.statement();
             Base tip = covered.add(statement.base()) ? base(statement, history) : null;
             covered.add(statement.previous());
             if (tip != null && !history.replaces(tip.history().id())) {
-                found.addAll(new ArchivedRemovals(tip, pages).erasuresAfter(objects.cluster(),
-                        Math.min(commit, history.sharesThrough(tip.history()))));
+                ArchivedRemovals removals = new ArchivedRemovals(tip, pages);
+                found.addAll(
+                        each(removals.erasuresAfter(Math.min(commit, history.sharesThrough(tip.history()))).stream(),
+                                index -> removals.erasureAt(objects.cluster(), index)));
             }
-        });
-        return new Found(List.copyOf(found), damage.isEmpty() ? "" : damage.getFirst());
+        }
+        return new Found(List.copyOf(found), damage);
+    }
+
+    private <T, R> List<R> each(Stream<T> items, Function<T, R> read) {
+        return (atOnce == 1 ? items.map(read) : items.gather(Gatherers.mapConcurrent(atOnce, read))).toList();
+    }
+
+    private Listed read(ObjectStore.Item item) {
+        StringBuilder damage = new StringBuilder();
+        ArchiveCertificate certificate = Fetch.unlessDamaged(() -> gate.certificate(objects.shard(), item),
+                damage::append);
+        return new Listed(certificate != null && gate.isInForce(certificate) ? certificate : null, damage.toString());
     }
 
     /** Null if it is of a lost history that a purge has dropped. */

@@ -29,8 +29,8 @@ public record ArchivedRemovals(Base base, PageReader heads) implements Coverage 
                 .leaves(tenantId, stream, index);
     }
 
-    /** The erasures of streams in the entries after an index, in their order. It reads every table of heads that is newer. */
-    public List<Removal> erasuresAfter(Hash cluster, long index) {
+    /** The indexes of the entries after this one that erase a stream, in their order. It reads every table of heads that is newer. */
+    public List<Long> erasuresAfter(long index) {
         SortedSet<Long> places = new TreeSet<>();
         for (Table table : base.heads().stream().filter(each -> each.lastIndex() > index).toList()) {
             for (Iterator<Row> rows = Tables.scan(heads, table, Keys.head(Id128.ZERO)); rows.hasNext();) {
@@ -44,7 +44,11 @@ public record ArchivedRemovals(Base base, PageReader heads) implements Coverage 
                 }
             }
         }
-        ArchivedLog log = new ArchivedLog(cluster, base, heads, heads);
-        return places.stream().map(place -> (Removal) ((RulingEntry) log.entry(place).body()).ruling()).toList();
+        return List.copyOf(places);
+    }
+
+    /** The one at such an index. From any thread. */
+    public Removal erasureAt(Hash cluster, long index) {
+        return (Removal) ((RulingEntry) new ArchivedLog(cluster, base, heads, heads).entry(index).body()).ruling();
     }
 }

@@ -42,8 +42,8 @@ import java.util.stream.Stream;
 
 /** The archive's recovery records, by way of the nodes with the best copy of the directory. Without an archive there are none. */
 final class RecoveryArchive {
-    /** A node gives up a call to the store after 30 s, and then says why. */
-    private static final Duration PATIENCE = Duration.ofSeconds(40);
+    /** A node gives up a call to the store after 30 s, and then says why. But a search may take thousands of calls. */
+    private static final Duration PATIENCE = Duration.ofMinutes(10);
     private static final Duration PROMPTLY = Duration.ofSeconds(5);
     /** One node may have lost its mount or its credentials together with its disk. */
     private static final int MOST_NODES_TRIED = 3;

@@ -124,7 +124,7 @@ public final class RecoveryArchiveOperations {
     /** One page of those that a copy may lack, and why there may be more. */
     private byte[] erasures(StoreGate gate, WireReader in) {
         LogCopy copy = LogCopy.read(in);
-        LaterErasures.Found found = new LaterErasures(engine.histories().objects(copy.shard()), gate)
+        LaterErasures.Found found = new LaterErasures(engine.histories().objects(copy.shard()), gate, CALLS_AT_ONCE)
                 .after(copy.madeIn(), copy.commit());
         return new WireWriter()
                 .list(found.erasures().stream().skip(in.number()).limit(ERASURES_PER_CALL).toList(), Removal::write)

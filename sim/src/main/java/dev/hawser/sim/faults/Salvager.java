@@ -221,7 +221,7 @@ public final class Salvager {
     private List<Removal> laterErasures(RecoveryPlan plan) {
         return catalog == null || plan.shard() == Shards.DIRECTORY
                 ? List.of()
-                : new LaterErasures(new ShardObjects(catalog.store(), world.cluster(), plan.shard()), gate(catalog))
+                : new LaterErasures(new ShardObjects(catalog.store(), world.cluster(), plan.shard()), gate(catalog), 1)
                         .after(plan.chosen().madeIn(), plan.chosen().commit()).erasures();
     }
 

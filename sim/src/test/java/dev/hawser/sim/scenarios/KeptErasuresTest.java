@@ -7,18 +7,31 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.StoreGate;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.LaterErasures;
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +94,31 @@ class KeptErasuresTest {
             r.erase(STREAM);
             putBack(s, newer);
             assertErased(s, members);
+        });
+    }
+
+    /** Each has a certificate and a volume of its own, and a distant store takes a tenth of a second for a call. */
+    @Test
+    void manyAreReadSideBySide() {
+        Archiving.playArchived((s, _) -> {
+            Removing r = new Removing(s);
+            long commit = s.committed(s.a);
+            IntStream.range(0, 4).forEach(stream -> r.erase("s" + stream));
+            ObjectStore sound = s.world.archive.faultless();
+            CountDownLatch together = new CountDownLatch(4);
+            ObjectStore store = (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(),
+                    new Class<?>[]{ObjectStore.class}, (_, method, arguments) -> {
+                        if (method.getName().equals("get") && arguments[0].toString().contains("/certificates/")) {
+                            together.countDown();
+                            assertTrue(together.await(60, TimeUnit.SECONDS));
+                        }
+                        return method.invoke(sound, arguments);
+                    });
+            Directory directory = s.a.boot().engine().directory();
+            StoreGate gate = new StoreGate(new Catalog(store, 0), directory, new Proofs(directory), _ -> {});
+            assertEquals(List.of("s0", "s1", "s2", "s3"),
+                    new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 32)
+                            .after(RecoveryRecord.NONE, commit).erasures().stream().map(Removal::name).toList());
         });
     }
 

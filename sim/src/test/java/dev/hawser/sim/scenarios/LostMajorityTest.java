@@ -5,23 +5,29 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.records.Change;
+import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.Simulation;
 import dev.hawser.sim.checks.Check;
 import dev.hawser.sim.faults.Operator;
+import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.World;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -260,6 +266,32 @@ class LostMajorityTest {
             s.acceptLoss(0);
             assertEquals(1, s.commit().version());
         });
+    }
+
+    /** Its nodes see the same bytes as rebuilt ones. The operator's own orders would wait for the shard. */
+    @Test
+    void belowTheFifthLevelOneThatGetsATenantBeforeItsFirstStartNeedsARecoveryToo() {
+        World world = new World(new Dice(1), Shape.plain(6, 3, 2), null);
+        assertNull(Simulation.judge(1, world, () -> {
+            Operator operator = new Operator(world);
+            List<Integer> directory = world.keys.genesis().voters(DIRECTORY);
+            int late = world.keys.genesis().voters(0).stream().anyMatch(directory::contains) ? 1 : 0;
+            directory.forEach(node -> world.machine(node).start());
+            operator.raiseLevel(Build.FOURTH_LEVEL);
+            assertTrue(world.scheduler.runUntil(operator::isIdle, 20 * SECOND));
+            byte[] order = operator.sign(new SignedCommand(new Id128(1, 1), "operator", 0,
+                    List.of(new Change.CreateTenant("acme", new Id128(2, 2), 2, 0))));
+            world.network.running().forEach(boot -> {
+                var _ = boot.engine().submit(order);
+            });
+            world.scheduler.run(SECOND);
+            world.unwatchAll(Check.class);
+            world.machines().forEach(Machine::start);
+            BooleanSupplier begins = () -> world.network.running().stream().anyMatch(boot -> boot.leads(late));
+            assertFalse(world.scheduler.runUntil(begins, 10 * SECOND));
+            assertNotNull(new Salvager(world, operator).recover(late));
+            assertTrue(world.scheduler.runUntil(begins, 10 * SECOND));
+        }).failure());
     }
 
     @Test
