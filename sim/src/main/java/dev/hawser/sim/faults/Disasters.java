@@ -11,6 +11,7 @@ import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.engine.recovery.RecoverySteps;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EventsBody;
@@ -73,6 +74,8 @@ public final class Disasters {
     private final Set<Machine> unsound = new HashSet<>();
     /** By shard, where the archive has been seen to end since the last recovery. */
     private final Map<Integer, @Nullable Fact> flushed = new HashMap<>();
+    /** By shard, the log's end just after the last purge. */
+    private final Map<Integer, Fact> purged = new HashMap<>();
     private @Nullable Erasers erasers;
 
     /** The cluster must run, with an archive. The directory is spared if there are three nodes for it besides the members. */
@@ -102,6 +105,7 @@ public final class Disasters {
         backups.clear();
         lostDisks.clear();
         converge();
+        shards.forEach(shard -> purged.put(shard, check.tip(shard)));
     }
 
     public void run() {
@@ -315,6 +319,16 @@ public final class Disasters {
         unsound.addAll(members);
     }
 
+    /** As the command does. */
+    private void awaitErasures(int shard) {
+        for (int tries = 0; erasers != null && tries < 20 && new Survey(world)
+                .ask(List.copyOf(world.network.running()), engine -> engine.recover(RecoverySteps::lackingErasures),
+                        SECOND)
+                .values().stream().anyMatch(lacking -> lacking.contains(shard)); tries++) {
+            world.scheduler.run(SECOND);
+        }
+    }
+
     /** For a command that asks which copy to keep. */
     private Machine longestCopyOf(Fact last) {
         return members.stream().max(Comparator.comparingLong(machine -> {
@@ -345,11 +359,18 @@ public final class Disasters {
         List<Fact> survived = replicas(shard).flatMap(replica -> Stream.ofNullable(committed(replica)))
                 .filter(fact -> OneHistory.holds(before, fact)).toList();
         boolean refused = false;
+        boolean needsARestore = false;
         Set<RecoveryRecord> records = new HashSet<>();
         for (int tries = 1; tries <= MOST_COMMANDS; tries++) {
             boolean stumbles = tries <= 2 && dice.oneIn(4);
             Salvager salvager = new Salvager(world, operator, putsBack,
-                    refused ? List.of(longestCopyOf(before).node) : List.of()).heeding(catalog);
+                    refused ? List.of(longestCopyOf(before).node) : List.of());
+            if (needsARestore) {
+                // No command goes on from here. The seed does, as if there were no archive to ask.
+                Stream.ofNullable(erasers).forEach(Erasers::forgetAcknowledged);
+            } else {
+                salvager.heeding(catalog);
+            }
             Boot paused = tries == 1 && dice.oneIn(2) ? dice.pick(members).boot() : null;
             if (paused != null) {
                 paused.pause(true);
@@ -369,6 +390,10 @@ public final class Disasters {
                     : salvager.recover(shard, nodes, salvager.archived(catalog, shard),
                             signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
             Stream.ofNullable(record).forEach(records::add);
+            needsARestore |= salvager.hasMetAPurge();
+            if (needsARestore && survived.stream().anyMatch(fact -> OneHistory.holds(fact, purged.get(shard)))) {
+                throw new Violation("progress", "a copy of shard " + shard + " from after the purge is refused");
+            }
             if (nodes == null && !records.isEmpty()) {
                 vouchIfAdvised(shard);
             } else if (record != null && !stumbles) {
@@ -391,9 +416,10 @@ public final class Disasters {
                     throw new Violation("best copy", first + " goes on without one of " + survived);
                 }
                 check.goesOnFrom(first);
+                awaitErasures(shard);
                 return;
             }
-            refused = nodes != null && record == null;
+            refused = nodes != null && record == null && !salvager.hasMetAPurge();
             if (record != null && !stumbles) {
                 break;
             }

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -55,6 +56,7 @@ public final class Salvager {
     private final List<Integer> from;
     /** Null for {@code --without-archive} beside a store that is down. */
     private @Nullable Catalog catalog;
+    private boolean metAPurge;
 
     public Salvager(World world, Operator operator) {
         this(world, operator, false, List.of());
@@ -72,6 +74,11 @@ public final class Salvager {
     public Salvager heeding(Catalog archive) {
         catalog = archive;
         return this;
+    }
+
+    /** Whether it has refused a copy from before the last purge. Only a restore is left then. */
+    boolean hasMetAPurge() {
+        return metAPurge;
     }
 
     /** Returns null if the command would have refused, or a node failed it. */
@@ -192,9 +199,8 @@ public final class Salvager {
             return null;
         }
         if (!erasures.isEmpty()) {
-            plan.founders().forEach(node -> world.machine(node).require(engine -> {
-                var _ = engine.recover(steps -> steps.keepErasures(shard, erasures));
-            }));
+            plan.founders().forEach(node -> world.machine(node).require(
+                    engine -> engine.recover(steps -> steps.keepErasures(shard, erasures)).thenCompose(kept -> kept)));
         }
         int authority = topology(nodes).authorities().size() - 1;
         RecoveryRecord record = plan.record(Id128.random(world.dice), !putBack, archived).signed(world.cluster(),
@@ -213,7 +219,10 @@ public final class Salvager {
                 .map(order -> operator.sign(new SignedCommand(order.getKey(), "operator", 0, order.getValue())))
                 .toList();
         if (!orders.isEmpty()) {
-            nodes.forEach(boot -> boot.machine.require(engine -> engine.requireOrders(orders)));
+            nodes.forEach(boot -> boot.machine.require(engine -> {
+                engine.requireOrders(orders);
+                return new CompletableFuture<>();
+            }));
         }
     }
 
@@ -230,7 +239,8 @@ public final class Salvager {
             Optional<LastPurge> purge = new LastPurge.Search(
                     new ShardObjects(catalog.store(), world.cluster(), plan.shard()), gate(catalog),
                     world.history.directory().eras()).find();
-            plan.requireAfter(copy -> purge.isPresent() && copy.isBefore(purge.get()));
+            metAPurge = purge.isPresent() && plan.chosen().isBefore(purge.get());
+            plan.requireAfter(_ -> metAPurge);
         }
     }
 

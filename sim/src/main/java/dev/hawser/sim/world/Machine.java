@@ -19,7 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,7 @@ public final class Machine {
     public final List<Entry> setAside = new ArrayList<>();
     public boolean cannotSetAside;
     /** What a recovery has left in the data folder for each start. */
-    private final List<Consumer<Engine>> required = new ArrayList<>();
+    private final List<Function<Engine, CompletableFuture<Void>>> required = new ArrayList<>();
     String searched = "";
     /** Machines that do not get what this one sends. */
     final Set<Machine> unheardBy = new HashSet<>();
@@ -106,7 +107,7 @@ public final class Machine {
                 boot = next;
                 lastStore = next.store();
                 world.network.join(next);
-                required.forEach(each -> each.accept(next.engine()));
+                List.copyOf(required).forEach(each -> give(each, next));
             } catch (IOException refusal) {
                 next.end();
                 world.trace(() -> next + " refuses to start: " + refusal.getMessage());
@@ -116,12 +117,16 @@ public final class Machine {
         return boot;
     }
 
-    /** Gives something to the running process, and to each later one while the disk stays. */
-    public void require(Consumer<Engine> step) {
+    /** Gives something to the running process, and to each later one until it is done or the disk goes. */
+    public void require(Function<Engine, CompletableFuture<Void>> step) {
         required.add(step);
         if (boot != null) {
-            step.accept(boot.engine());
+            give(step, boot);
         }
+    }
+
+    private void give(Function<Engine, CompletableFuture<Void>> step, Boot to) {
+        var _ = step.apply(to.engine()).thenRun(() -> required.remove(step));
     }
 
     /** The process dies, its connections close, and what it wrote stays in the page cache. */
