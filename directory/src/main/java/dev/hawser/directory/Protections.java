@@ -60,10 +60,10 @@ public final class Protections {
 
     /**
      * What any of the other histories has in force, and {@code kept} lacks. Its ids are zero until it is {@link #inOrders}. A held tenant that is
-     * lost is made again, since a purge goes by a hold's name. Freezes and deletions count only in a history that goes on from
-     * {@code kept}: it may have undone those of any other.
+     * lost is made again, since a purge goes by a hold's name. Freezes and deletions count only in those that are
+     * {@code later}: it may have undone those of any other.
      */
-    public static List<Change> lackedBy(Directory kept, List<Directory> others) {
+    public static List<Change> lackedBy(Directory kept, List<Directory> others, List<Directory> later) {
         Map<String, Change> tenants = new TreeMap<>();
         List<Change> changes = new ArrayList<>();
         for (Directory other : others) {
@@ -80,13 +80,16 @@ public final class Protections {
         Set<String> held = changes.stream()
                 .flatMap(each -> each instanceof Change.PlaceHold hold ? Stream.of(hold.tenant()) : Stream.empty())
                 .collect(Collectors.toSet());
-        List<Directory> later = others.stream().filter(other -> goesOnFrom(kept, other)).toList();
         for (Tenant own : kept.tenants()) {
             String name = own.name();
             TenantRules rules = kept.rules().of(name);
-            boolean isDeleted = later.stream().anyMatch(other -> other.rules().isDeleted(name));
+            List<Directory> having = later.stream()
+                    .filter(other -> Stream.ofNullable(other.tenant(name))
+                            .anyMatch(theirs -> theirs.id().equals(own.id())))
+                    .toList();
+            boolean isDeleted = having.stream().anyMatch(other -> other.rules().isDeleted(name));
             if (!rules.isDeleted() && !own.frozen() && (isDeleted
-                    || later.stream().anyMatch(other -> Objects.requireNonNull(other.tenant(name)).frozen()))) {
+                    || having.stream().anyMatch(other -> Objects.requireNonNull(other.tenant(name)).frozen()))) {
                 changes.add(new Change.SetFrozen(name, true));
             }
             if (!rules.isDeleted() && isDeleted && rules.holds().isEmpty() && !held.contains(name)) {

@@ -5,9 +5,14 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.Protections;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,11 +32,26 @@ public record LaterOrders(List<Change> protections, List<Integer> nodes, List<Ar
         DirectoryTree tree = new DirectoryTree(catalog, own.genesis(), (_, _) -> true);
         List<Directory> archived = tree.branches().stream().map(DirectoryTree.Branch::directory).toList();
         List<Directory> later = archived.stream().filter(each -> Protections.goesOnFrom(own, each)).toList();
-        return new LaterOrders(Protections.lackedBy(own, archived),
+        RecoveryRecord history = historyOf(tree.branches(), own);
+        // Those of a recovery from an older copy are later too, though they do not go on from this one.
+        List<Directory> notGivenUp = tree.branches().stream().filter(branch -> {
+            RecoveryRecord theirs = historyOf(List.of(branch), branch.directory());
+            return later.contains(branch.directory()) || !(theirs.equals(history) || history.replaces(theirs.id()));
+        }).map(DirectoryTree.Branch::directory).toList();
+        return new LaterOrders(Protections.lackedBy(own, archived, notGivenUp),
                 later.stream().flatMap(each -> each.topology().members().stream()).map(NodeEntry::id)
                         .filter(node -> !own.hasNode(node)).distinct().toList(),
                 later.stream().flatMap(each -> Stream.ofNullable(each.archive())).toList(),
                 archived.stream().flatMap(each -> Stream.ofNullable(tree.damage(each))).findFirst().orElse(""));
+    }
+
+    /** By the last of the branches' control entries that a directory has. */
+    private static RecoveryRecord historyOf(List<DirectoryTree.Branch> branches, Directory directory) {
+        return branches.stream().flatMap(branch -> branch.deltas().stream()).flatMap(delta -> delta.entries().stream())
+                .filter(entry -> entry.body() instanceof ControlEntry
+                        && directory.hasApplied(Shards.DIRECTORY, entry.position()))
+                .max(Comparator.comparingLong(Entry::index)).map(entry -> ((ControlEntry) entry.body()).history())
+                .orElse(RecoveryRecord.NONE);
     }
 
     public WireWriter write(WireWriter out) {

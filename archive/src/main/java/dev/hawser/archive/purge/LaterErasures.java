@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param atOnce how many objects it reads side by side, since each erasure has a volume of its own. With 1 it starts no thread.
  */
 public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
-    private record Listed(@Nullable ArchiveCertificate certificate, String damage) {}
+    private record Listed(@Nullable ArchiveCertificate certificate, boolean isInForce, String damage) {}
 
     /** {@code damage} says why there may be more, or is empty. */
     public record Found(List<Removal> erasures, String damage) {}
@@ -46,6 +46,8 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
                 .stream().mapToLong(history::sharesThrough).reduce(commit, Math::min);
         PageReader pages = new PageReader(shard, objects, PageReader.cacheForScans(1));
         Set<Hash> covered = new HashSet<>();
+        // Apart, so that a thief's certificate hides no true one.
+        Set<Hash> doubted = new HashSet<>();
         Set<Removal> found = new LinkedHashSet<>();
         String damage = "";
         for (Listed listed : each(gate.catalog().certificates(shard).takeWhile(item -> Catalog.through(item) > shared),
@@ -55,6 +57,14 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
                 continue;
             }
             ArchiveStatement statement = listed.certificate.statement();
+            if (!listed.isInForce) {
+                boolean isTip = !covered.contains(statement.base()) && doubted.add(statement.base());
+                doubted.add(statement.previous());
+                damage = isTip && damage.isEmpty() && hasErasures(statement, history, commit, pages)
+                        ? "it has erasures, and keys that are now retired signed it"
+                        : damage;
+                continue;
+            }
             Base tip = covered.add(statement.base()) ? base(statement, history) : null;
             covered.add(statement.previous());
             if (tip != null && !history.replaces(tip.history().id())) {
@@ -67,6 +77,15 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
         return new Found(List.copyOf(found), damage);
     }
 
+    /** A thief may have made that base, so none of them can be kept. */
+    private boolean hasErasures(ArchiveStatement statement, RecoveryRecord history, long commit, PageReader pages) {
+        return Boolean.TRUE.equals(Fetch.unlessDamaged(() -> {
+            Base tip = Fetch.patiently(() -> objects.base(statement.base()));
+            return !history.replaces(tip.history().id()) && !new ArchivedRemovals(tip, pages)
+                    .erasuresAfter(Math.min(commit, history.sharesThrough(tip.history()))).isEmpty();
+        }, _ -> {}));
+    }
+
     private <T, R> List<R> each(Stream<T> items, Function<T, R> read) {
         return (atOnce == 1 ? items.map(read) : items.gather(Gatherers.mapConcurrent(atOnce, read))).toList();
     }
@@ -75,7 +94,7 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
         StringBuilder damage = new StringBuilder();
         ArchiveCertificate certificate = Fetch.unlessDamaged(() -> gate.certificate(objects.shard(), item),
                 damage::append);
-        return new Listed(certificate != null && gate.isInForce(certificate) ? certificate : null, damage.toString());
+        return new Listed(certificate, certificate != null && gate.isInForce(certificate), damage.toString());
     }
 
     /** Null if it is of a lost history that a purge has dropped. */

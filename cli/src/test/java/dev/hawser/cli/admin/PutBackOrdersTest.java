@@ -68,6 +68,26 @@ class PutBackOrdersTest {
     }
 
     @Test
+    void soIsADeletionBetweenAPutBackOfOlderCopiesAndOneOfNewer() throws Exception {
+        try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            Executable older = copy(cluster);
+            cluster.ok("tenant create unrelated");
+            Executable newer = copy(cluster, "newer-", () -> {});
+            assertDoesNotThrow(older);
+            cluster.ok(PUT_BACK);
+            cluster.ok("tenant delete acme --yes");
+            Vaults.flush(cluster);
+            assertDoesNotThrow(newer);
+
+            cluster.ok(PUT_BACK);
+            Directory directory = cluster.running(1).engine().directory();
+            assertTrue(directory.rules().isDeleted("acme"));
+            assertFalse(directory.tenant("unrelated").frozen());
+        }
+    }
+
+    @Test
     void soAreRevocationsThatLeaveNoLastingAdmin() throws Exception {
         try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
             Path personal = dir.resolve("personal.profile");
@@ -195,15 +215,13 @@ class PutBackOrdersTest {
         Path next = dir.resolve("next");
         try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
             cluster.ok("tenant create acme");
-            Executable putBack = copy(cluster);
+            Path away = dir.resolve("away");
+            Executable putBack = copy(cluster, "copy-", () -> Files.move(away, vault));
             Vaults.copy(vault, next);
-            Path away = Files.move(vault, dir.resolve("away"));
+            Files.move(vault, away);
             cluster.ok("archive set " + next);
             cluster.ok("hold add acme");
             Vaults.flush(cluster);
-            cluster.stop(1, 2, 3);
-            Files.move(away, vault);
-            cluster.start(1, 2, 3);
             assertDoesNotThrow(putBack);
 
             cluster.refused(PUT_BACK, "Make the old place a copy of the new one");
@@ -330,6 +348,10 @@ class PutBackOrdersTest {
 
     /** Copies the whole bundles. The result puts them back, and starts them. */
     private Executable copy(OperatedCluster cluster) throws Exception {
+        return copy(cluster, "copy-", () -> {});
+    }
+
+    private Executable copy(OperatedCluster cluster, String name, Executable whileStopped) throws Exception {
         cluster.awaitAtRest();
         if (cluster.running(1).engine().directory().archive() != null) {
             Vaults.flush(cluster);
@@ -337,15 +359,16 @@ class PutBackOrdersTest {
         cluster.stop(1, 2, 3);
         for (int node = 1; node <= 3; node++) {
             assertEquals(0, new ProcessBuilder("cp", "-a", cluster.bundle(node).toString(),
-                    dir.resolve("copy-" + node).toString()).start().waitFor());
+                    dir.resolve(name + node).toString()).start().waitFor());
         }
         cluster.start(1, 2, 3);
         cluster.awaitAtRest();
         return () -> {
             cluster.stop(1, 2, 3);
+            whileStopped.execute();
             for (int node = 1; node <= 3; node++) {
                 Folders.delete(cluster.bundle(node));
-                Files.move(dir.resolve("copy-" + node), cluster.bundle(node));
+                Files.move(dir.resolve(name + node), cluster.bundle(node));
             }
             cluster.start(1, 2, 3);
             cluster.await("all answer", () -> cluster.run("status --json").json().path("nodes").size() == 3

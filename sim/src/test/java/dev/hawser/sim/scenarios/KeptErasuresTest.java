@@ -15,6 +15,7 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.LaterErasures;
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
@@ -119,6 +120,22 @@ class KeptErasuresTest {
             assertEquals(List.of("s0", "s1", "s2", "s3"),
                     new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 32)
                             .after(RecoveryRecord.NONE, commit).erasures().stream().map(Removal::name).toList());
+        });
+    }
+
+    @Test
+    void oneThatOnlyRetiredKeysHaveCertifiedIsADoubt() {
+        Archiving.playArchived((s, _) -> {
+            long commit = s.committed(s.a);
+            new Removing(s).erase(STREAM);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            s.rotate(s.a, s.b, s.c);
+            ObjectStore store = s.world.archive.faultless();
+            Directory directory = s.d.boot().engine().directory();
+            StoreGate gate = new StoreGate(new Catalog(store, 0), directory, new Proofs(directory), _ -> {});
+            assertEquals(new LaterErasures.Found(List.of(), "it has erasures, and keys that are now retired signed it"),
+                    new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 1)
+                            .after(RecoveryRecord.NONE, commit));
         });
     }
 
