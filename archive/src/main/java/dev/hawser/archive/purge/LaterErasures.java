@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param atOnce how many objects it reads side by side, since each erasure has a volume of its own. With 1 it starts no thread.
  */
 public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
+    public static final String RETIRED = "it has erasures, and keys that are now retired signed it";
+
     private record Listed(@Nullable ArchiveCertificate certificate, boolean isInForce, String damage) {}
 
     /** {@code damage} says why there may be more, or is empty. */
@@ -61,7 +63,7 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
                 boolean isTip = !covered.contains(statement.base()) && doubted.add(statement.base());
                 doubted.add(statement.previous());
                 damage = isTip && damage.isEmpty() && hasErasures(statement, history, commit, pages)
-                        ? "it has erasures, and keys that are now retired signed it"
+                        ? RETIRED
                         : damage;
                 continue;
             }

@@ -391,6 +391,9 @@ public final class Disasters {
                             signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
             Stream.ofNullable(record).forEach(records::add);
             needsARestore |= salvager.hasMetAPurge();
+            if (erasers != null && salvager.hasWaivedErasures()) {
+                erasers.forgetAcknowledged();
+            }
             if (needsARestore && survived.stream().anyMatch(fact -> OneHistory.holds(fact, purged.get(shard)))) {
                 throw new Violation("progress", "a copy of shard " + shard + " from after the purge is refused");
             }

@@ -64,7 +64,7 @@ final class Erasers {
                 }));
     }
 
-    /** For a shard that goes on without the archive, on an operator's false word. */
+    /** For a shard that goes on without the archive, on an operator's word. */
     void forgetAcknowledged() {
         acknowledged.clear();
     }

@@ -57,6 +57,7 @@ public final class Salvager {
     /** Null for {@code --without-archive} beside a store that is down. */
     private @Nullable Catalog catalog;
     private boolean metAPurge;
+    private boolean waivedErasures;
 
     public Salvager(World world, Operator operator) {
         this(world, operator, false, List.of());
@@ -74,6 +75,11 @@ public final class Salvager {
     public Salvager heeding(Catalog archive) {
         catalog = archive;
         return this;
+    }
+
+    /** Whether the command would have said that it cannot keep some erasures, and the operator went on. */
+    boolean hasWaivedErasures() {
+        return waivedErasures;
     }
 
     /** Whether it has refused a copy from before the last purge. Only a restore is left then. */
@@ -228,10 +234,14 @@ public final class Salvager {
 
     /** The operator knows the forged objects, and lets the command pass them. */
     private List<Removal> laterErasures(RecoveryPlan plan) {
-        return catalog == null || plan.shard() == Shards.DIRECTORY
-                ? List.of()
-                : new LaterErasures(new ShardObjects(catalog.store(), world.cluster(), plan.shard()), gate(catalog), 1)
-                        .after(plan.chosen().madeIn(), plan.chosen().commit()).erasures();
+        if (catalog == null || plan.shard() == Shards.DIRECTORY) {
+            return List.of();
+        }
+        LaterErasures.Found found = new LaterErasures(new ShardObjects(catalog.store(), world.cluster(), plan.shard()),
+                gate(catalog), 1)
+                .after(plan.chosen().madeIn(), plan.chosen().commit());
+        waivedErasures |= found.damage().equals(LaterErasures.RETIRED);
+        return found.erasures();
     }
 
     private void requireAfterPurges(RecoveryPlan plan) throws RecoveryPlan.RefusedException {
