@@ -106,10 +106,16 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
         } catch (StoreException failure) {
             // Its certificates stay.
             if (failure.kind() == StoreException.Kind.MISSING && !history.equals(RecoveryRecord.NONE)
-                    && PurgeMarks.begun(objects).findAny().isPresent()) {
+                    && PurgeMarks.begun(objects).findAny().isPresent() && !followsAKeptBase(statement, history)) {
                 return null;
             }
             throw failure;
         }
+    }
+
+    /** A dropped history's bases go back to one of a history that was replaced. */
+    private boolean followsAKeptBase(ArchiveStatement statement, RecoveryRecord history) {
+        Base before = Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(statement.previous())), _ -> {});
+        return before != null && before.history().equals(history);
     }
 }

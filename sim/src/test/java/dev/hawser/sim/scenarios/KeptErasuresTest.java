@@ -7,6 +7,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
@@ -15,8 +16,10 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.LaterErasures;
+import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.ObjectStore;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
@@ -136,6 +139,26 @@ class KeptErasuresTest {
             assertEquals(new LaterErasures.Found(List.of(), "it has erasures, and keys that are now retired signed it"),
                     new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 1)
                             .after(RecoveryRecord.NONE, commit));
+        });
+    }
+
+    @Test
+    void aLostBaseDoesNotPassForADroppedHistorys() {
+        Archiving.playArchived((s, archivist) -> {
+            s.endChecks();
+            s.endsDown();
+            RecoveryRecord history = salvager(s, true).recover(0);
+            Archiving.archive(s, archivist, 1);
+            ShardObjects objects = new ShardObjects(s.world.archive.faultless(), s.world.cluster(), 0);
+            Machine leader = s.leader(Archiving.members(s));
+            PurgeMarks.pointAt(objects, objects.base(s.replica(leader).log().archived().statement().base()));
+            long commit = s.committed(leader);
+            new Removing(s).erase(STREAM);
+            Directory directory = s.d.boot().engine().directory();
+            StoreGate gate = new StoreGate(new Catalog(objects.store(), 0), directory, new Proofs(directory), _ -> {});
+            Archiving.objects(s)
+                    .remove(objects.baseName(gate.certificates(0).findFirst().orElseThrow().statement().base()));
+            assertThrows(StoreException.class, () -> new LaterErasures(objects, gate, 1).after(history, commit));
         });
     }
 
