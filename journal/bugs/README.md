@@ -16,8 +16,8 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Loss | D10 | Late orders below level 5 (`LateOrdersTest`) | [The proof](d10-late-order-ends-a-hold.md) holds for an earlier command, or a wrong clock. |
 | Loss | D16 | A connector that starts between a put-back and its command (`PutBackIT`) | [More](d16-writers-pass-a-recovery.md) |
 | Loss | D15 | The sink drops the identical record of a topic that was made again before it had a claim. A recovery that loses the claim has the replay stored twice (`SinkIT`). | [The proof](d15-sink-drops-records.md) holds only from before this plugin's first run. |
-| Leak | new | A member that forges a save learns that tenant's names on other shards (`PositionLagsTest`). | [More](j35-lag-gauge-only-samples.md) |
-| Gone | G6 | Expired events return after a recovery, until expiry is resumed. A put-back that served by `--without-archive` and outgrew the archive loses its erasures. | [More](g6-recovery-undoes-an-erasure.md) |
+| Leak | X1 | A member that forges a save can probe its own tenants' names on other shards (`PositionLagsTest`). | Closing it would blind the gauge to most filtered positions. |
+| Gone | G6 | Expired events return after a recovery, until expiry is resumed. A put-back that served by `--without-archive` and outgrew the archive loses its erasures. So does a recovery if the store has lost every certificate since, or its last two bases. | [More](g6-recovery-undoes-an-erasure.md) |
 | Wrong | J35 | The lag gauge misses distant shards of a filtered feed (`PositionLagsTest`). | [Asking would leak names](j35-lag-gauge-only-samples.md). |
 | Wrong | E11 | TypeScript's unknown append, where it remembers no success | A second reader broke the proof: plain HTTPS appends could carry `history`. |
 | Wrong | E7 | An order's last entry can commit late (`RemovalOrdersTest`)†. | [A second reader checked the proof](e7-order-reported-as-failed-or-absent.md). |
