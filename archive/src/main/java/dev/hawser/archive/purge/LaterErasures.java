@@ -51,7 +51,9 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
         // Apart, so that a thief's certificate hides no true one.
         Set<Hash> doubted = new HashSet<>();
         Set<Removal> found = new LinkedHashSet<>();
-        String damage = "";
+        // A copy that no sound certificate held back has had an election since, and may have passed that index.
+        String damage = gate.catalog().certificates(shard).limit(1).filter(item -> Catalog.through(item) <= shared)
+                .map(item -> read(item).damage).findFirst().orElse("");
         for (Listed listed : each(gate.catalog().certificates(shard).takeWhile(item -> Catalog.through(item) > shared),
                 this::read)) {
             if (listed.certificate == null) {

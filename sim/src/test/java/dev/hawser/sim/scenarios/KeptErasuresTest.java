@@ -162,6 +162,22 @@ class KeptErasuresTest {
         });
     }
 
+    @Test
+    void aDamagedNewestCertificateIsADoubtAlsoForALongerCopy() {
+        Archiving.playArchived((s, _) -> {
+            s.endChecks();
+            s.endsDown();
+            ObjectStore store = s.world.archive.faultless();
+            Catalog catalog = new Catalog(store, 0);
+            String newest = catalog.certificates(0).findFirst().orElseThrow().name();
+            Keepers.flipABit(s, newest);
+            Directory directory = s.d.boot().engine().directory();
+            StoreGate gate = new StoreGate(catalog, directory, new Proofs(directory), _ -> {});
+            assertTrue(new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 1)
+                    .after(RecoveryRecord.NONE, s.committed(s.a) + 10).damage().contains(newest));
+        });
+    }
+
     private static void putBack(Stage s, List<Runnable> copies) {
         copies.forEach(Runnable::run);
         s.nodes.forEach(Machine::start);
