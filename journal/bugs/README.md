@@ -29,7 +29,9 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Stall | N5 | `bench/hour` failed twice, at minutes 26 and 36. | The first cause is mended. [The second is CPU that grows with the archive](../the-hour.md). |
 | Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J72 over HTTPS, J74, J76 to J78, J80 to J83, J97; saves whose ids do not rise, in an outage; a shard that is full of 20,000 rules | Most were only read. J60, J61, J69, J80, J81 and J83 have no test. J54, J56, J58 and J62 would need a format. |
 | Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again. A leader that can list the store but not write keeps its shards. | Archiving and later purges go on. |
-| Checks | Y3, Y4 | The simulator's seeds remove nodes by force, and forge no deltas or lapses. | Scripted tests cover each. |
+| Stall | new | Of 2,574 new seeds on `2932ac70`, 8 fail on progress and none on safety: 730397; `--thief` 730032; `--thief --archive` 730327; `--erase --recover` 730008, 730013, 730033, 730035 and 730076. | None is traced, or was run on an earlier build. Founders that restart before their kept erasures are made can stall, which may be 730035. |
+| Stall | new | After a put-back the sink stops rightly, but its advised replay had not ended in 90 s. Sixteen clean restarts make an idle import report a put-back. | The first is not traced, so a loss is not ruled out. It may be that `hawser.history` must be set twice. |
+| Checks | Y3, Y4 | The simulator's seeds remove nodes by force, and forge no deltas or lapses. `Disasters` waives its check of erasures too widely. | [How to make it strict](replaced-tests.md#later-changes-to-recoveries) |
 
 ## Fixed
 
@@ -49,12 +51,12 @@ Three promises have changed. A page may end at 16 MiB (LM4), `usage` gets 503 un
 ## Gaps in the checks
 
 - **No tester has aimed at** the fixes of what the last three testers broke, the pace of appends on real full disks, or X1, X4 and X5.
-- **Not seen to fail without their fixes:** five of the purge's tests, some of the second fixes to orders, and `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys`.
+- **Not seen to fail without their fixes:** five of the purge's tests, some of the second fixes to orders, `aPutBackKeepsIt`, the later fixes to the sink and to guards, `checkSalt`, and `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys`.
 - **Scripts** ran once each, mostly without variants or controls. The whole set has not run on one build. On `6883bccf`, 73 of this list's ran in a row, and 71 were right. The other two, of G10 and X2, are right since.
-  Those of D1 to D9 and most of G were not rerun after that. Four of G4 pass with `hidden`, two of G2 by a refusal, and the spool's whatever the spool holds, so they show little.
+  On `0b5bcbb7`, 26 of D1 to D9 and their neighbours were right, and on `21af65cf` those of G1 and G4. The tester's script of a wide recovery gave no verdict after its fix. Four of G4 pass with `hidden`, two of G2 by a refusal, and the spool's whatever the spool holds, so they show little.
   Of the 134 scripts of earlier releases, the first 107 by name ran on `39450d67`, and 103 were right. Two could not fetch their packages inside a namespace.
   `restore-takes-revoked-copy` has a new step since, and `signup-retry-gets-anothers-key` needs one, as it now gets a definite 503.
-- `sim/plant` has run only for some new patches.
+- `sim/plant` has run only for some new patches. The last 29 were all caught, three of them for a side effect.
 - `ReadersTest` has no put-back, and is not fully deterministic. The first purge's rewriting of an index, and the making of lost heads, have run only on small shards.
 - [The second readers](replaced-tests.md) list the checks that are still looser than they were.
 

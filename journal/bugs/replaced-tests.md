@@ -2,7 +2,7 @@
 
 ## From `6883bccf` on
 
-Five models each read another's changed and removed lines of tests, checkers and planted bugs, and its proofs. They ran almost nothing. Changes after `c123ed17` have had no second reader.
+Five models each read another's changed and removed lines of tests, checkers and planted bugs, and its proofs. They ran almost nothing. One check is still looser: `Disasters`, on erasures under retired keys. Nobody has reread the mended `known/lib/FalsePurge.java`.
 
 ### Orders, clocks and gauges
 
@@ -89,6 +89,28 @@ And a node that still has the log could be an old disk.
 | `RenewalTest` | Its set-up is shared. | The same. Its new expected failure sleeps 1 s, so on a busy machine it could go on passing after a fix. It cannot fail falsely. |
 | `OtherPlacesTest`, `Liar`, `Samples` | Additions | Stricter |
 | Plants `count-a-member-that-trails`, `ask-a-full-member-to-seal`, `appends-outrun-the-archive` | They follow moved lines. | The same faults. Nobody has run them since. |
+
+### Later changes to recoveries
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Disasters`, a refusal for a purge (286930aa) | If the operator's check refuses a copy from before a purge, the seed goes on without the archive, and forgets the acknowledged erasures. | Rightly different, and no failure is excused: where all copies from after the purge are lost, only a restore is left. The seed fails if such a copy survived. Two gaps: that bound is the log's end some time after the purge, so a false refusal of a copy in between passes; and the seed never makes the restore. |
+| `Disasters`, erasures under retired keys (e15bc10b) | The acknowledged erasures are forgotten when `LaterErasures` says that retired keys signed them. | **Looser.** It goes by the product's own word, so a false doubt passes. And it forgets every erasure so far, also those of other shards and those in the surviving copy. It also stands for a real limit: after a rotation the command cannot keep such erasures, and refuses. To be strict: require that a signer's key is retired, and forget only that shard's erasures past the chosen copy. |
+| `Disasters.awaitErasures`, `Machine.require` (286930aa) | The operator waits up to 20 s for kept erasures, and a node is given them only until they are done. | As strict: the check that they are hidden still follows. |
+| `PutBackOrdersTest.itIsRefusedAtAPlace…` (2e335975) | The old place comes back while the nodes are stopped for the put-back. | Rightly different. The same refusal is required. |
+| `PutBackOrdersTest`, `KeptErasuresTest`, the plant `recovery-forgets-erasures` (2e335975, 21af65cf) | Three new tests; a line number | Stricter; the same fault |
+| `PutBackKeysTest.theArchivesHolds…` (4b2e4eaa) | It waited for the quiet shard to serve. It now requires no leader, and that the revoked key reads nothing. | Rightly different: the old wait required X2. Any failure of that read passes, but the missing leader is asserted beside it. |
+
+### Later changes to clients and the purge
+
+| Change | Verdict |
+|---|---|
+| `ImporterTest.aNodeThatHasYetToHearOfTheUpgrade...` | Stricter: such a node now confirms nothing, and the later loss is still asserted. Its timeout fell from a minute to 300 ms, which also bounds the calls that must succeed, so a crowded machine could fail it. |
+| `BatcherTest`, `WipesTest`, `StoreForger`, new arguments in `ShardPurgeTest` and `PurgesTest` | As strict. The forger also forges deltas. |
+| `ShardPurgeTest`: two `assertNull(removing.gone)` removed, and `assertNotNull` made a `LastLook` | Rightly different, and stricter. The fixture sets that field itself, and the outcomes beside it are still asserted. |
+| The old disk's script, shared by two tests | It was looser for a while, and hides claims again since f5d8c1c7. |
+| `Purger`: holds are released only if a history was lost | Stricter: any other refusal for a hold now fails the seed. |
+| `purge-keeps-old-heads` names `PurgesTest`, and no longer `--erase` | The same bug. That the seeds catch it is no longer claimed. |
 
 ## From `2c47d8be` to `3669ebf8`
 
