@@ -14,7 +14,7 @@ In a trial, dead workers with 6,594 unread events left `status` healthy and rais
 | A position's leader asks the other shards in its own name | It would let a node's key probe the stream names and times of shards that it does not hold. |
 | **Each node compares the positions on its replicas with its own replicas** | Chosen. It is exact for a tenant on one shard, and a sample for a wider feed. |
 
-A sample missed one slow worker. So for a feed that names no stream, the leader [now asks the other shards too](bugs/j35-lag-gauge-only-samples.md), and learns only times.
+A sample missed one slow worker. So the position's leader [now asks the other shards too](bugs/j35-lag-gauge-only-samples.md), without the feed's stream or filter, and learns only times.
 
 The gauge has no labels, since `/metrics` names no tenant and there can be 400,000. `status` gives admins the five tenants that are furthest behind. It never gives a position's name,
 because a roll call's answers pass through other nodes. Lag is a note there and not a warning: scripts wait for a healthy cluster before they restart a node, and one tenant's forgotten position must not stop them.

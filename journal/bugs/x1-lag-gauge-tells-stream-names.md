@@ -11,7 +11,10 @@
 - **The same mistake elsewhere.** `position list` counts with its caller's key. Pages that are read ahead had the mistake: see [X2](x2-revoked-key-reads-ahead.md).
 - **Test.** `ConsumersTest.aPositionsLagShowsOnlyWhatItsSaverMayRead`.
 - **A member that forges a save.** A model found this by reading, and showed it in the simulator. A leader can commit any save, with that type too. The other members then sought its prefix in shards that the leader does not hold, and their gauges told the result.
-  A prefix of all tenants is now sought only in shards that every member of the position's holds (`PositionLagsTest.aPrefixIsNotSoughtInAShardThatAnotherMemberLacks`). Such a feed's sample is thus smaller.
-- **Open.** The same for the names of a tenant that has a shard on the forger's node, in that tenant's other shards (the same test's expected failure). The same rule would end it, but would blind the gauge to most
-  positions of one stream or one prefix on any cluster with more nodes than replicas. That was judged worse than a leak which takes a stolen node key. A fix of both needs saves that their saver signs.
+  The first fix covered only a prefix of all tenants. The names of the forger's own tenants, and the times at which any tenant's events occurred, could still be probed.
+- **Fix of that.** A stream, prefix or time is sought only in a shard that every member of the position's shard holds, and every former member has held. Elsewhere the survey looks without them, and
+  reports [an upper bound](j35-lag-gauge-only-samples.md), which is the same whatever the save names.
+- **Tests.** `PositionLagsTest.whatIsFoundInAShardThatAnotherMemberLacksIsTheSameForAnyFilter`, which replaces the expected failure, and `aNameIsSoughtOnlyWhereAllWhoEverKeptThePositionHaveBeen`. Planted as `lag-probes-other-tenants`.
+- **What we had guessed wrongly.** That the rule would blind the gauge, so that both could be had only with signed saves. Saying "at most" needs no name.
+- **Left.** A node that once held both shards, and forged a save then, can learn later that its guess has come true.
 - **Cost.** A position of all tenants shows only its own tenant's lag until it has been saved at level 5, with a key for all tenants.

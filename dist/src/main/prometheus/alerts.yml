@@ -147,6 +147,13 @@ groups:
         annotations:
           summary: "An event has waited over 15 minutes for a position or group."
           description: "Run `hawser status` as an admin for its tenant, and then `hawser position list` for its name."
+      - alert: HawserConsumerMayBeBehind
+        expr: max by (job) (hawser_position_possible_lag_seconds) > 15 * 60
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "A position or group with a filter has not passed an event for over 15 minutes, which may be of its feed."
+          description: "Run `hawser status` as an admin for its tenant, and then `hawser position list` for its lag."
       - alert: HawserDiskRunsOut
         expr: hawser_disk_days_left < 1
         for: 1h

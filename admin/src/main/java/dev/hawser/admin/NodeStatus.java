@@ -5,6 +5,7 @@ import dev.hawser.peer.gate.Rejection;
 import dev.hawser.protocol.Shards;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,12 +65,14 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
         }
         out.number(copiedPerSecond).optional(archive, NodeArchive::write).bool(backfilling)
                 .list(formerReplicas, ReplicaStatus::write).optional(traffic, NodeTraffic::write);
-        return kept.write(histories.write(out).list(lags, PositionLag::write)).list(awaitingArchive, Shards::write)
-                .bool(cutOffFromDirectory).bool(scanningDeltas).toBytes();
+        return kept.write(histories.write(out).list(PositionLag.only(lags, true), PositionLag::write))
+                .list(awaitingArchive, Shards::write).bool(cutOffFromDirectory).bool(scanningDeltas)
+                .list(PositionLag.only(lags, false), PositionLag::write).toBytes();
     }
 
     public static NodeStatus read(WireReader in) {
-        return new NodeStatus(in.smallNumber(), in.i64(), in.number(), in.number(), in.i64(), in.number(),
+        List<PositionLag> lags = new ArrayList<>();
+        NodeStatus status = new NodeStatus(in.smallNumber(), in.i64(), in.number(), in.number(), in.i64(), in.number(),
                 in.number(), in.bool(), in.numbers(MANY),
                 counts(in), map(in, WireReader::smallNumber, NodeStatus::counts), in.list(MANY, WireReader::string),
                 in.list(MANY, ReplicaStatus::read), NodeVersion.read(in), in.hasMore() && in.bool(),
@@ -77,11 +80,20 @@ public record NodeStatus(int node, long boot, long keyRank, long directoryVersio
                 in.hasMore() ? in.optional(NodeArchive::read) : null, in.hasMore() && in.bool(),
                 in.hasMore() ? in.list(MANY, ReplicaStatus::read) : List.of(),
                 in.hasMore() ? in.optional(NodeTraffic::read) : null,
-                in.hasMore() ? NodeHistories.read(in) : NodeHistories.NONE,
-                in.hasMore() ? in.list(MANY, PositionLag::read) : List.of(),
+                in.hasMore() ? NodeHistories.read(in) : NodeHistories.NONE, addLags(in, true, lags),
                 in.hasMore() ? KeptLogs.read(in) : KeptLogs.NONE,
                 in.hasMore() ? in.list(MANY, Shards::read) : List.of(), in.hasMore() && in.bool(),
                 in.hasMore() && in.bool());
+        addLags(in, false, lags);
+        return status;
+    }
+
+    /** Those that are not sure come last, where an earlier release does not look. */
+    private static List<PositionLag> addLags(WireReader in, boolean isSure, List<PositionLag> lags) {
+        if (in.hasMore()) {
+            lags.addAll(in.list(MANY, from -> PositionLag.read(from, isSure)));
+        }
+        return lags;
     }
 
     private static void writeCount(Map.Entry<String, Long> count, WireWriter out) {

@@ -4,26 +4,40 @@ import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * How long an event has waited for the slowest of a tenant's positions and groups.
  *
  * @param tenant empty for a caller who may not know
+ * @param isSure false if the event may not be of the position's feed, so that the lag is at most this
  */
-public record PositionLag(String tenant, long seconds) {
+public record PositionLag(String tenant, long seconds, boolean isSure) {
     /** Past this, {@code status} gives a note. */
     public static final int NOTABLE_SECONDS = 60;
     private static final int MOST = 5;
 
-    /** The few tenants that are furthest behind, the worst first. */
+    /** The few tenants that are furthest behind, the worst first, and then those that may be. */
     public static List<PositionLag> worst(Stream<PositionLag> lags) {
-        return lags.collect(Collectors.toMap(PositionLag::tenant, PositionLag::seconds, Math::max)).entrySet().stream()
-                .map(each -> new PositionLag(each.getKey(), each.getValue())).filter(lag -> lag.seconds > 0)
+        List<PositionLag> sorted = lags.filter(lag -> lag.seconds > 0)
                 .sorted(Comparator.comparingLong(PositionLag::seconds).reversed().thenComparing(PositionLag::tenant))
-                .limit(MOST).toList();
+                .toList();
+        return Stream.of(true, false).flatMap(isSure -> {
+            Set<String> seen = new HashSet<>();
+            return only(sorted, isSure).stream().filter(lag -> seen.add(lag.tenant)).limit(MOST);
+        }).toList();
+    }
+
+    static List<PositionLag> only(List<PositionLag> lags, boolean isSure) {
+        return lags.stream().filter(lag -> lag.isSure == isSure).toList();
+    }
+
+    /** The greatest lag of that kind, or 0. */
+    public static long longest(List<PositionLag> lags, boolean isSure) {
+        return only(lags, isSure).stream().mapToLong(PositionLag::seconds).max().orElse(0);
     }
 
     public static List<PositionLag> of(Collection<NodeStatus> reports) {
@@ -37,18 +51,19 @@ public record PositionLag(String tenant, long seconds) {
 
     private Finding finding() {
         return new Finding(Finding.Level.NOTE,
-                "A position or group" + (tenant.isEmpty() ? "" : " of tenant " + tenant) + " is " + seconds
-                        + " s behind.",
+                "A position or group" + (tenant.isEmpty() ? "" : " of tenant " + tenant)
+                        + (isSure ? " is " : " may be up to ") + seconds + " s behind.",
                 tenant.isEmpty()
                         ? "`hawser status` with an admin's profile names its tenant."
-                        : "`hawser position list` names it. Start its readers, or delete it if it is no longer used.");
+                        : "`hawser position list` " + (isSure ? "names it" : "tells")
+                                + ". Start its readers, or delete it if it is no longer used.");
     }
 
     void write(WireWriter out) {
         out.string(tenant).number(seconds);
     }
 
-    static PositionLag read(WireReader in) {
-        return new PositionLag(in.string(), in.number());
+    static PositionLag read(WireReader in, boolean isSure) {
+        return new PositionLag(in.string(), in.number(), isSure);
     }
 }

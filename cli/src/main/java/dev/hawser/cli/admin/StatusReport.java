@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** What {@code status --json} prints. Scripts rely on these names. */
 record StatusReport(String cluster, String health, List<Advice> findings, long directoryVersion, int authority,
         int authorityFloor, int tenants, List<NodeRow> nodes, ShardRow directory, List<ShardRow> shards, int level,
-        Copying copying, ArchiveLine archive, List<String> preferLeaders, long positionLagSeconds) {
+        Copying copying, ArchiveLine archive, List<String> preferLeaders, long positionLagSeconds,
+        long positionPossibleLagSeconds) {
     record Advice(String level, String what, String advice) {}
 
     /** {@code keyEpoch} is that of the key in use, or for a node that did not answer the lowest not retired. */
@@ -55,6 +56,7 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
             shard.placement().hosts().forEach(node -> replicas[node]++);
             leads[shard.leader() < leads.length ? shard.leader() : 0]++;
         }
+        List<PositionLag> lags = PositionLag.of(status.reports().values());
         CopyProgress left = CopyProgress.of(status);
         return new StatusReport(cluster, health,
                 findings.stream().map(each -> new Advice(each.level().name().toLowerCase(Locale.ROOT), each.what(),
@@ -67,7 +69,7 @@ record StatusReport(String cluster, String health, List<Advice> findings, long d
                 status.level(),
                 new Copying(left.entries(), left.seconds().isPresent() ? left.seconds().getAsLong() : null),
                 ArchiveLine.of(ArchiveSummary.of(status)), status.directory().leaderZones().names(),
-                PositionLag.of(status.reports().values()).stream().mapToLong(PositionLag::seconds).max().orElse(0));
+                PositionLag.longest(lags, true), PositionLag.longest(lags, false));
     }
 
     private static NodeRow row(ClusterStatus status, NodeEntry node, int replicas, int leads) {

@@ -31,7 +31,10 @@ final class StatusText {
         if (!report.preferLeaders().isEmpty()) {
             lines.add(preference(report, members));
         }
-        if (report.positionLagSeconds() > 0) {
+        if (report.positionPossibleLagSeconds() > report.positionLagSeconds()) {
+            lines.add("The slowest position or group is " + report.positionLagSeconds() + " to "
+                    + report.positionPossibleLagSeconds() + " s behind.");
+        } else if (report.positionLagSeconds() > 0) {
             lines.add("The slowest position or group is " + report.positionLagSeconds() + " s behind.");
         }
         for (StatusReport.Advice finding : report.findings()) {

@@ -54,7 +54,7 @@ class StatusTextTest {
         return String.join("\n", StatusText.lines(
                 new StatusReport("0123456789abcdef", "healthy", List.of(), 1, 0, 0, 0, rows, shard, List.of(shard), 1,
                         new StatusReport.Copying(0, null), new ArchiveLine(null, null, 0, 0, 0L, 0L, 0, 0, null, null),
-                        List.of(), 0),
+                        List.of(), 0, 0),
                 false, false));
     }
 }

@@ -19,7 +19,7 @@ import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 
 /**
- * Asks, for one survey, about the shards of a feed that share no node with its position's. A question has no stream and no prefix, since
+ * Asks, for one survey, about the shards of a feed that this node cannot or may not search. A question has no stream and no filter, since
  * a node may learn no name from a shard that it does not hold. It waits for the answers.
  */
 public final class DistantLags {
@@ -62,10 +62,6 @@ public final class DistantLags {
 
     static byte[] encode(List<Long> answer) {
         return new WireWriter().list(answer, (millis, to) -> to.i64(millis)).toBytes();
-    }
-
-    boolean isDistant(int shard, int from) {
-        return Collections.disjoint(members(shard), members(from));
     }
 
     private List<Integer> members(int shard) {

@@ -7,6 +7,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.topology.Placement;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
@@ -21,7 +22,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,8 +35,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the saved positions that an event waits for. It sees a position that one of this node's replicas keeps, at its places in any of
- * them. For the shards that no member has, the position's leader {@link DistantLags asks}. For one thread, which may wait for the archive.
+ * Finds the saved positions that an event waits for, in the shards that this node leads. About a place in a shard that it lacks, it
+ * {@link DistantLags asks}. For one thread, which may wait for the archive.
  */
 public final class PositionLags {
     private static final long NOTHING_UNREAD = Long.MAX_VALUE;
@@ -50,8 +50,12 @@ public final class PositionLags {
     private static final long MOST_BYTES = 4 * EntryMeter.TURN_BYTES;
     private static final byte[] POSITIONS = Limits.POSITION_PREFIX.getBytes(StandardCharsets.UTF_8);
 
-    /** A tenant's position, and when the oldest event that it has not passed was appended */
-    public record Behind(String tenant, Id128 position, long unreadMillis) {}
+    /**
+     * A tenant's position, and when the oldest event that it has not passed was appended.
+     *
+     * @param isSure false if the event was found without the feed's stream and filter, and so may not be of the feed
+     */
+    public record Behind(String tenant, Id128 position, long unreadMillis, boolean isSure) {}
 
     private record Keeper(Id128 tenant, int shard) {}
 
@@ -79,9 +83,11 @@ public final class PositionLags {
         /** For each shard in which an event waits, the last removal that it had then. */
         final Map<Integer, Long> lastRemovals = new HashMap<>();
         long unreadMillis = NOTHING_UNREAD;
-        /** Its places that another node may be asked about, and the oldest event that was last found at any. */
+        /** Its places that are asked about, and the oldest event that was last found at any. */
         final List<DistantLags.Place> elsewhere = new ArrayList<>();
         long distantMillis = NOTHING_UNREAD;
+        /** Whether its feed has a stream or a filter, without which those places are looked at. */
+        boolean isNarrow;
 
         Search(String tenant) {
             this.tenant = tenant;
@@ -89,6 +95,13 @@ public final class PositionLags {
 
         long oldestMillis() {
             return Math.min(unreadMillis, distantMillis);
+        }
+
+        Stream<Behind> behind(Id128 position) {
+            long sure = isNarrow ? unreadMillis : oldestMillis();
+            return Stream.of(new Behind(tenant, position, sure, true),
+                    new Behind(tenant, position, distantMillis < sure ? distantMillis : NOTHING_UNREAD, false))
+                    .filter(each -> each.unreadMillis != NOTHING_UNREAD);
         }
     }
 
@@ -108,7 +121,7 @@ public final class PositionLags {
         loop = shards.loop();
     }
 
-    /** Looks at every position, while {@code goesOn}, and only in this node's replicas. */
+    /** Looks at every position, while {@code goesOn}, and asks no other node. */
     public List<Behind> survey(BooleanSupplier goesOn) {
         return survey(goesOn, (_, _) -> CompletableFuture.failedFuture(new UnsupportedOperationException()));
     }
@@ -123,21 +136,17 @@ public final class PositionLags {
             }
             for (int id : tenant.shards().shards()) {
                 HostedShard shard = shards.get(id);
-                // Each member holds other shards of a wide tenant. For one shard, the leader's look is enough.
-                if (shard != null && shard.isAnswering() && goesOn.getAsBoolean()
-                        && (tenant.shards().width() > 1 || shard.redirection() == null)) {
-                    survey(tenant, id, found, goesOn, shard.redirection() == null ? distant : null);
+                if (shard != null && shard.isAnswering() && shard.redirection() == null && goesOn.getAsBoolean()) {
+                    survey(tenant, id, found, goesOn, distant);
                 }
             }
         }
         known = found;
-        return found.entrySet().stream().filter(each -> each.getValue().oldestMillis() != NOTHING_UNREAD)
-                .map(each -> new Behind(each.getValue().tenant, each.getKey().position, each.getValue().oldestMillis()))
-                .toList();
+        return found.entrySet().stream().flatMap(each -> each.getValue().behind(each.getKey().position)).toList();
     }
 
     private void survey(Tenant tenant, int shard, Map<Save, Search> found, BooleanSupplier goesOn,
-            @Nullable DistantLags distant) {
+            DistantLags distant) {
         furtherPages = 0;
         long mostRead = EntryMeter.bytes() + MOST_BYTES;
         Keeper keeper = new Keeper(tenant.id(), shard);
@@ -160,7 +169,7 @@ public final class PositionLags {
             found.put(save, search);
         }
         if (goesOn.getAsBoolean()) {
-            askElsewhere(distant, tenant, shard, saves.stream().map(found::get).toList());
+            askElsewhere(distant, tenant, saves.stream().map(found::get).toList());
         }
         if (!resumeAt.containsKey(keeper) && !(window.after.isEmpty() && listing.next.isEmpty())) {
             windows.put(keeper, new Window(listing.next, saves.stream()
@@ -169,14 +178,12 @@ public final class PositionLags {
         }
     }
 
-    /** While a shard is silent, what was last found stands. {@code distant} is null except at the leader. */
-    private static void askElsewhere(@Nullable DistantLags distant, Tenant tenant, int shard, List<Search> searches) {
-        Set<DistantLags.Place> places = searches.stream().flatMap(search -> search.elsewhere.stream())
-                .filter(place -> distant != null && distant.isDistant(place.shard(), shard))
-                .collect(Collectors.toCollection(LinkedHashSet::new));
-        Map<DistantLags.Place, Long> found = distant == null ? Map.of() : distant.ask(tenant.name(), places);
+    /** While a shard is silent, what was last found stands. */
+    private static void askElsewhere(DistantLags distant, Tenant tenant, List<Search> searches) {
+        Map<DistantLags.Place, Long> found = distant.ask(tenant.name(),
+                searches.stream().flatMap(search -> search.elsewhere.stream()).distinct().toList());
         for (Search search : searches) {
-            search.distantMillis = search.elsewhere.stream().filter(places::contains)
+            search.distantMillis = search.elsewhere.stream()
                     .mapToLong(place -> found.getOrDefault(place, search.distantMillis)).min().orElse(NOTHING_UNREAD);
         }
     }
@@ -247,23 +254,34 @@ public final class PositionLags {
                 : new Cursor.Feed(cursor.feed().cluster(), tenant.name(), stream, cursor.feed().filter());
         long oldest = NOTHING_UNREAD;
         search.elsewhere.clear();
+        search.isNarrow = stream != null || !feed.filter().isEmpty();
         for (int slot = 0; slot < Math.min(cursor.width(), ofAll ? loop.directory.shardCount() : own.size()); slot++) {
             int id = ofAll ? slot : own.get(slot);
             HostedShard read = shards.get(id);
-            boolean isOfFeed = feed.tenant() == null ? mayProbe(shard, id, feed) : tenant.shards().contains(id);
-            if (isOfFeed && read == null && stream == null && feed.filter().isEmpty()) {
-                search.elsewhere.add(new DistantLags.Place(id, feed.tenant() == null, cursor.place(slot)));
-            } else if (isOfFeed && read != null && read.isAnswering()) {
+            if (feed.tenant() != null && !tenant.shards().contains(id)) {
+                continue;
+            }
+            if (read != null && read.isAnswering() && (!search.isNarrow || mayProbe(shard, id))) {
                 oldest = Math.min(oldest, firstUnread(history, read, feed, tenant, cursor.place(slot), search));
+            } else {
+                search.elsewhere.add(new DistantLags.Place(id, feed.tenant() == null, cursor.place(slot)));
             }
         }
         return oldest;
     }
 
-    /** Any member of a position's shard can lead it and forge a save, and would then see in the gauge whether a name has that prefix. */
-    private boolean mayProbe(int keeper, int shard, Cursor.Feed ofAll) {
-        return ofAll.filter().prefix().isEmpty() || loop.directory.topology().placement(keeper).current().stream()
-                .allMatch(member -> loop.directory.hosts(shard, member));
+    /**
+     * Any member of a position's shard can lead it and forge a save, and would then see in the gauge whether a name or a time occurs in
+     * the other shard. The save stays when its forger leaves.
+     */
+    private boolean mayProbe(int keeper, int shard) {
+        Placement keepers = loop.directory.topology().placement(keeper);
+        Placement holders = loop.directory.topology().placement(shard);
+        return keepers.hosts().stream().allMatch(holders::hosts) && everyHost(holders).containsAll(everyHost(keepers));
+    }
+
+    private static Set<Integer> everyHost(Placement placement) {
+        return placement.generations().stream().flatMap(each -> each.voters().stream()).collect(Collectors.toSet());
     }
 
     /** Where its reader would go on, if it accepted any loss. */

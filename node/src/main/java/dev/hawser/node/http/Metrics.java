@@ -57,7 +57,10 @@ final class Metrics {
         metrics.certificates(node.keys().expiry(), ownExpiry);
         metrics.archive(node.archive().describe(archive));
         metrics.gauge("position_lag_seconds", "The longest that an event has waited for a position or group kept here.",
-                (double) node.lag().worst(false).stream().mapToLong(PositionLag::seconds).max().orElse(0));
+                (double) PositionLag.longest(node.lag().worst(false), true));
+        metrics.gauge("position_possible_lag_seconds",
+                "The longest that an event has waited which may be of a filtered position's feed.",
+                (double) PositionLag.longest(node.lag().worst(false), false));
         metrics.pools(node.pools());
         metrics.http(api, forwarded);
         ByteArrayOutputStream text = new ByteArrayOutputStream();

@@ -43,9 +43,11 @@ public final class LagWatch implements AutoCloseable {
         }
     }
 
-    /** As it was at the last survey, the worst first. Without names there is at most one. */
+    /** As it was at the last survey, the worst first. Without names there is at most one of each kind. */
     public List<PositionLag> worst(boolean withNames) {
-        return withNames ? worst : PositionLag.worst(worst.stream().map(lag -> new PositionLag("", lag.seconds())));
+        return withNames
+                ? worst
+                : PositionLag.worst(worst.stream().map(lag -> new PositionLag("", lag.seconds(), lag.isSure())));
     }
 
     /** Surveys now, on this thread, under the budget. */
@@ -58,7 +60,8 @@ public final class LagWatch implements AutoCloseable {
             firstSeen = seen;
             worst = PositionLag.worst(seen.entrySet().stream().map(each -> new PositionLag(each.getKey().tenant(),
                     Math.max((nowMillis - each.getKey().unreadMillis()) / 1000,
-                            TimeUnit.NANOSECONDS.toSeconds(began - each.getValue())))));
+                            TimeUnit.NANOSECONDS.toSeconds(began - each.getValue())),
+                    each.getKey().isSure())));
             long worked = System.nanoTime() - began - slices.waitedNanos();
             dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * worked);
         }

@@ -1,7 +1,6 @@
 package dev.hawser.sim.scenarios;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -18,9 +17,9 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
-import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -31,12 +30,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which lagging positions the nodes' surveys find. */
 class PositionLagsTest {
+    private static final Instant OCCURRED = Instant.parse("1901-01-01T00:00:00Z");
+
     @Test
     void oneThatComesAfterAThousandOthers() {
         Stage.play(1, Shape.plain(5, 3, 1), s -> {
@@ -60,16 +60,26 @@ class PositionLagsTest {
     @Test
     void oneWhoseEventWaitsOnAShardOfOtherNodes() {
         playApart(_ -> null, s -> {
-            assertEquals(1, behind(s, _ -> true));
-            assertEquals(1, behind(s, node -> node != s.a.node && node != s.b.node));
+            assertEquals(List.of(true), found(s, _ -> true));
+            assertEquals(List.of(true), found(s, node -> node != s.a.node && node != s.b.node));
         });
     }
 
     /** Its name may not leave its shard's members. */
     @Test
-    void butNotOneOfAStreamThere() {
-        playApart(stream -> stream,
-                s -> KnownBug.shows("expected: <1> but was: <0>", () -> assertEquals(1, behind(s, _ -> true))));
+    void oneOfAStreamThereMayBeBehindUntilItHasPassedTheEvent() {
+        playApart(stream -> stream, s -> {
+            assertEquals(List.of(false), found(s, _ -> true));
+            ShardRange range = s.world.history.directory().tenant("wide").shards();
+            Cursor end = Cursor.start(new Cursor.Feed(s.world.cluster().toString(), "wide", first(range, "", 0)), 1);
+            end.moveTo(Cursor.Place.after(0, new Anchor(s.last(s.a).index(), Anchor.UNKNOWN)));
+            assertInstanceOf(Reply.Appended.class, s.ask(leader(s, 1),
+                    new Request.Append(s.world.keys.adminKey(), "wide",
+                            Limits.POSITION_PREFIX + first(range, Limits.POSITION_PREFIX, 1), 1,
+                            List.of(saveOf("end", end)))));
+            s.run(SECOND);
+            assertEquals(List.of(), found(s, _ -> true));
+        });
     }
 
     @Test
@@ -82,19 +92,48 @@ class PositionLagsTest {
 
     /** A leader can forge such a save, and the gauge needs no key. Only C holds both shards. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aPrefixIsNotSoughtInAShardThatAnotherMemberLacks(boolean ofAll) {
-        play(s -> Stage.ids(s.c, s.d, s.e),
-                (s, stream) -> new Cursor.Feed(s.world.cluster().toString(), ofAll ? null : "wide", null,
-                        new FeedFilter(stream, null, null)),
-                s -> {
-                    Executable check = () -> assertEquals(0, behind(s, _ -> true));
-                    if (ofAll) {
-                        assertDoesNotThrow(check);
-                    } else {
-                        KnownBug.shows("expected: <0> but was: <1>", check);
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void whatIsFoundInAShardThatAnotherMemberLacksIsTheSameForAnyFilter(boolean ofAll, boolean matches) {
+        for (boolean byName : List.of(true, false)) {
+            play(s -> Stage.ids(s.c, s.d, s.e),
+                    (s, stream) -> new Cursor.Feed(s.world.cluster().toString(), ofAll ? null : "wide", null, byName
+                            ? new FeedFilter(matches ? stream : "other", null, null)
+                            : new FeedFilter("", null, OCCURRED.plusSeconds(matches ? 1 : -1))),
+                    s -> assertEquals(List.of(false), found(s, _ -> true)));
+        }
+    }
+
+    /** E founded the position's shard, and may have left a forged save there. */
+    @Test
+    void aNameIsSoughtOnlyWhereAllWhoEverKeptThePositionHaveBeen() {
+        play(s -> Stage.ids(s.a, s.b, s.c),
+                (s, stream) -> new Cursor.Feed(s.world.cluster().toString(), "wide", stream), s -> {
+                    assertEquals(List.of(false), found(s, _ -> true));
+                    for (Machine third : List.of(s.e, s.c)) {
+                        s.operator.move(0, Stage.ids(s.a, s.b, third));
+                        s.recover();
                     }
+                    assertEquals(List.of(true), found(s, _ -> true));
                 });
+    }
+
+    @Test
+    void oneOfAllTenantsWhoseEventWaitsOnAShardThatOnlyAFollowerHolds() {
+        Stage.play(1, Shape.plain(6, 3, 2), s -> {
+            s.operator.move(1, Stage.ids(s.d, s.e, s.c));
+            s.operator.createTenant("narrow", 1, _ -> {});
+            s.until("the tenant exists", () -> s.world.history.directory().tenant("narrow") != null);
+            s.recover();
+            s.endChecks();
+            s.assume(s.world.history.directory().tenant("narrow").shards().contains(1));
+            s.until("D leads", () -> s.d.boot().leads(1));
+            s.commit();
+            Cursor cursor = Cursor.start(new Cursor.Feed(s.world.cluster().toString(), null, null), 2);
+            cursor.moveTo(Cursor.Place.after(1, new Anchor(1_000_000, Anchor.UNKNOWN)));
+            assertInstanceOf(Reply.Appended.class, s.ask(s.d, save(s, "narrow", "p", cursor)));
+            s.run(SECOND);
+            assertEquals(List.of(true), found(s, _ -> true));
+        });
     }
 
     @Test
@@ -122,14 +161,18 @@ class PositionLagsTest {
         });
     }
 
-    /** How many all nodes find, if only some answer their questions. */
-    private static int behind(Stage s, IntPredicate answers) {
-        return s.nodes.stream().mapToInt(node -> node.boot().engine().positionLags()
+    /** Whether each lag is sure that any node finds, if only some answer their questions. */
+    private static List<Boolean> found(Stage s, IntPredicate answers) {
+        return s.nodes.stream().flatMap(node -> node.boot().engine().positionLags()
                 .survey(() -> true, (to, question) -> answers.test(to)
                         ? CompletableFuture.completedFuture(
                                 s.world.machine(to).boot().engine().positionLags().answer(node.node, question))
                         : CompletableFuture.failedFuture(new IOException("down")))
-                .size()).sum();
+                .stream()).map(PositionLags.Behind::isSure).toList();
+    }
+
+    private static Machine leader(Stage s, int shard) {
+        return s.nodes.stream().filter(node -> node.boot().leads(shard)).findAny().orElseThrow();
     }
 
     /** {@code feedOf} takes the event's stream, and gives the feed's. */
@@ -150,11 +193,10 @@ class PositionLagsTest {
             ShardRange range = s.world.history.directory().tenant("wide").shards();
             String stream = first(range, "", 0);
             s.commit(s.nodes, new Request.Append(s.world.keys.adminKey(), "wide", stream, 0,
-                    List.of(Event.json("e", "", "1"))));
-            Machine keeper = s.nodes.stream().filter(node -> node.boot().leads(1)).findAny().orElseThrow();
+                    List.of(Event.json("e", "", "1").withOccurredAt(OCCURRED))));
             Cursor.Feed feed = feedOf.apply(s, stream);
             assertInstanceOf(Reply.Appended.class,
-                    s.ask(keeper, save(s, "wide", first(range, Limits.POSITION_PREFIX, 1),
+                    s.ask(leader(s, 1), save(s, "wide", first(range, Limits.POSITION_PREFIX, 1),
                             Cursor.start(feed, feed.stream() == null ? 2 : 1))));
             s.run(SECOND);
             script.accept(s);
@@ -169,8 +211,11 @@ class PositionLagsTest {
     }
 
     private static Request.Append save(Stage s, String tenant, String name, Cursor cursor) {
-        return new Request.Append(s.world.keys.adminKey(), tenant, Limits.POSITION_PREFIX + name, 0, List
-                .of(Event.binary("s-" + name, Limits.POSITION_TYPE,
-                        cursor.text().getBytes(StandardCharsets.US_ASCII))));
+        return new Request.Append(s.world.keys.adminKey(), tenant, Limits.POSITION_PREFIX + name, 0,
+                List.of(saveOf("s-" + name, cursor)));
+    }
+
+    private static Event saveOf(String id, Cursor cursor) {
+        return Event.binary(id, Limits.POSITION_TYPE, cursor.text().getBytes(StandardCharsets.US_ASCII));
     }
 }

@@ -60,7 +60,7 @@ final class TrafficPanels {
 
     private static List<Object> lag(PositionLag lag) {
         return List.of(lag.tenant().isEmpty() ? "Shown to admins" : lag.tenant(),
-                new Html.Figure(String.format(Locale.ROOT, "%,d s", lag.seconds())));
+                new Html.Figure(String.format(Locale.ROOT, lag.isSure() ? "%,d s" : "up to %,d s", lag.seconds())));
     }
 
     private static long tail(NodeTraffic traffic) {

@@ -87,7 +87,8 @@ final class TroubledCluster {
                 new NodeTraffic(30_000, new NodeTraffic.Work(12_000, 5000, node == 77 ? 250_000 : 25_000),
                         new NodeTraffic.Work(9000, 250, 2500), new NodeTraffic.Work(6000, 500, 1000),
                         node == 77 ? 45 : 0),
-                NodeHistories.NONE, List.of(new PositionLag("tenant-" + node % 3, 40L * (node % 3))), KeptLogs.NONE,
+                NodeHistories.NONE, List.of(new PositionLag("tenant-" + node % 3, 40L * (node % 3), true)),
+                KeptLogs.NONE,
                 List.of(), false, false);
     }
 }
