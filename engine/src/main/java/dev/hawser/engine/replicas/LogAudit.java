@@ -248,11 +248,21 @@ final class LogAudit {
             case Message.RepairResponse response -> response.batch().entries().stream()
                     .filter(entry -> isRival(entry.position()) || followsARival(entry)).findFirst()
                     .ifPresent(entry -> noteRival(open, from, entry.position(), true));
+            // A leader that has trimmed these sends them from the archive, and no member answers a request for them.
+            case Message.Append append -> compareLink(open, from, append.term(), append.batches().getFirst().first());
+            case Message.Copy copy when copy.run().firstIndex() == log.committed().index() + 1 ->
+                compareLink(open, from, copy.term(), copy.run().batch().first());
             case Message.CosignRequest request when from == shard.replica.leader()
                     && votesIn(request.body().generation()) ->
                 compareWithLeader(open, request.body().position());
             default -> {
             }
+        }
+    }
+
+    private void compareLink(Doubt open, int from, long term, Entry first) {
+        if (followsARival(first)) {
+            noteRival(open, from, first.position(), term == shard.replica.term());
         }
     }
 

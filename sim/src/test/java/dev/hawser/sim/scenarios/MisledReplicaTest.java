@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Reports;
@@ -30,6 +31,7 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -319,6 +321,35 @@ class MisledReplicaTest {
             s.assume(trimmed > last && s.allBut(s.e).stream().allMatch(node -> Archiving.trimmed(node) == trimmed));
             forgeAtE(s, (int) (trimmed - s.last(s.e).index()), stolen);
             assertEquals(trimmed, s.committed(s.e));
+            assertMendsItself(s, token);
+        });
+    }
+
+    /** No base has a proof until the shard commits, which takes E. So the leader's entries, from the archive, are all that E is shown. */
+    @Test
+    void soIsOneThatEndsBehindTheirTrimWhileTheShardNeedsIt() {
+        Stage.play(s -> {
+            s.world.localRetentionBytes = 1;
+            Archiving.restart(s, s.nodes);
+            s.until("A leads", () -> s.replica(s.a).takesProposals());
+            String token = s.commit().token();
+            s.settle();
+            List<Signer> stolen = List.of(s.a.signer(), s.b.signer());
+            s.isolate(s.e);
+            new Archivist(s.world, s.operator).setArchive();
+            IntStream.range(0, 5).forEach(_ -> s.commit(s.a));
+            s.run(60 * SECOND);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            s.rotate(s.a, s.b, s.c);
+            forgeAtE(s, 1, stolen);
+            s.assume(s.allBut(s.e).stream().allMatch(node -> Archiving.trimmed(node) > s.last(s.e).index()));
+            // B and C forget that the newest control entry has committed, so they cannot sign it.
+            s.d.kill();
+            s.d.start();
+            s.until("D counts", () -> s.replica(s.d).incarnation().recoveryStatus() == RecoveryStatus.RECOVERED);
+            List.of(s.b, s.c).forEach(Machine::cutPower);
+            List.of(s.b, s.c).forEach(Machine::start);
+            s.world.archive.heal();
             assertMendsItself(s, token);
         });
     }
