@@ -11,7 +11,7 @@ import dev.hawser.storage.StoredBase;
 import org.jspecify.annotations.Nullable;
 
 /** Until the cluster's level has risen, a node sends and stores nothing that the release of that level cannot read. */
-final class WayBack extends Check {
+public final class WayBack extends Check {
     private static final Vocabulary THIRD = Vocabulary.load("level-3.txt");
     private static final Vocabulary FOURTH = Vocabulary.load("level-3.txt", "level-4.txt");
     /** States last for many turns, and a look at each turn would slow the simulator. */

@@ -7,14 +7,19 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.SignedCommand;
 import dev.hawser.engine.recovery.RecoverySteps;
+import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EventsBody;
+import dev.hawser.protocol.log.PurgeRecord;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.restore.Cut;
@@ -74,8 +79,10 @@ public final class Disasters {
     private final Set<Machine> unsound = new HashSet<>();
     /** By shard, where the archive has been seen to end since the last recovery. */
     private final Map<Integer, @Nullable Fact> flushed = new HashMap<>();
-    /** By shard, the log's end just after the last purge. */
+    /** By shard, the record with which the last purge began to delete. The shard may since have gone on without it. */
     private final Map<Integer, Fact> purged = new HashMap<>();
+    /** By shard, the one that it goes on in. */
+    private final Map<Integer, RecoveryRecord> histories = new HashMap<>();
     private @Nullable Erasers erasers;
 
     /** The cluster must run, with an archive. The directory is spared if there are three nodes for it besides the members. */
@@ -101,11 +108,19 @@ public final class Disasters {
 
     /** No recovery may go on from a copy that was made before it. */
     private void purge(Erasers with) {
+        List<Fact> before = shards.stream().map(check::tip).toList();
         with.purge(check);
         backups.clear();
         lostDisks.clear();
         converge();
-        shards.forEach(shard -> purged.put(shard, check.tip(shard)));
+        before.forEach(old -> OneHistory.backFrom(check.tip(old.entry.shard())).stream()
+                .takeWhile(fact -> !fact.equals(old)).filter(Disasters::beginsToDelete).findFirst()
+                .ifPresent(fact -> purged.put(fact.entry.shard(), fact)));
+    }
+
+    private static boolean beginsToDelete(Fact fact) {
+        return fact.entry.body() instanceof RulingEntry entry && entry.ruling() instanceof PurgeRecord record
+                && record.stage() == PurgeRecord.Stage.BEGUN && record.swept() > 0;
     }
 
     public void run() {
@@ -192,6 +207,7 @@ public final class Disasters {
     private boolean hasRejoined(Machine machine, int shard) {
         Replica replica = replica(machine, shard);
         return replica != null && replica.incarnation().recoveryStatus() == RecoveryStatus.RECOVERED
+                && replica.history().equals(histories.getOrDefault(shard, RecoveryRecord.NONE))
                 && OneHistory.holds(check.tip(shard), committed(replica));
     }
 
@@ -298,7 +314,6 @@ public final class Disasters {
             // The operator's word is false, so the shards serve before the command.
             world.network.running().forEach(operator::goOnWithoutArchive);
             flushed.clear();
-            Stream.ofNullable(erasers).forEach(Erasers::forgetAcknowledged);
             if (dice.oneIn(2)) {
                 // Long enough for their logs to grow past old cursors.
                 away.forEach(Machine::start);
@@ -312,21 +327,36 @@ public final class Disasters {
             if (serving(shard).anyMatch(replica -> !OneHistory.holds(committed(replica), flushed.get(shard)))) {
                 throw new Violation("archive", "shard " + shard + " goes on by itself without " + flushed.get(shard));
             }
-            recover(shard, putsBack, lost, Objects.requireNonNull(before.get(shard)));
+            boolean mayLackErasures = recover(shard, putsBack, lost, Objects.requireNonNull(before.get(shard)));
+            if (erasers != null && (mayLackErasures || storeIsDown)) {
+                erasers.forgetThoseAfter(check.tip(shard));
+            }
         }
         Stream.ofNullable(erasers).forEach(Erasers::requireHidden);
         flushed.clear();
         unsound.addAll(members);
     }
 
-    /** As the command does. */
-    private void awaitErasures(int shard) {
-        for (int tries = 0; erasers != null && tries < 20 && new Survey(world)
+    /** As the command does. Returns whether they are made. */
+    private boolean awaitErasures(int shard) {
+        for (int tries = 0; erasers != null && new Survey(world)
                 .ask(List.copyOf(world.network.running()), engine -> engine.recover(RecoverySteps::lackingErasures),
                         SECOND)
                 .values().stream().anyMatch(lacking -> lacking.contains(shard)); tries++) {
+            if (tries == 20) {
+                return false;
+            }
             world.scheduler.run(SECOND);
         }
+        return true;
+    }
+
+    /** A thief could have made such a certificate, so no erasure can be kept on its word. */
+    private boolean hasRetiredSigner(Catalog catalog, int shard) {
+        Directory directory = world.history.directory();
+        return new StoreGate(catalog, directory, new Proofs(directory), _ -> {}).certificates(shard)
+                .flatMap(certificate -> certificate.seals().stream())
+                .anyMatch(seal -> directory.isRetired(seal.node(), seal.signer().rank()));
     }
 
     /** For a command that asks which copy to keep. */
@@ -353,22 +383,24 @@ public final class Disasters {
         }
     }
 
-    /** Runs the command until the shard serves. It may die half-way, and a node may pause or crash under it. */
-    private void recover(int shard, boolean putsBack, List<Machine> lost, Fact before) {
+    /**
+     * Runs the command until the shard serves. It may die half-way, and a node may pause or crash under it. Returns whether the operator
+     * had to go on without the archive's erasures.
+     */
+    private boolean recover(int shard, boolean putsBack, List<Machine> lost, Fact before) {
         Catalog catalog = new Catalog(world.archive.faultless(), 0);
         List<Fact> survived = replicas(shard).flatMap(replica -> Stream.ofNullable(committed(replica)))
                 .filter(fact -> OneHistory.holds(before, fact)).toList();
         boolean refused = false;
         boolean needsARestore = false;
+        boolean isDoubted = false;
         Set<RecoveryRecord> records = new HashSet<>();
         for (int tries = 1; tries <= MOST_COMMANDS; tries++) {
             boolean stumbles = tries <= 2 && dice.oneIn(4);
             Salvager salvager = new Salvager(world, operator, putsBack,
                     refused ? List.of(longestCopyOf(before).node) : List.of());
-            if (needsARestore) {
-                // No command goes on from here. The seed does, as if there were no archive to ask.
-                Stream.ofNullable(erasers).forEach(Erasers::forgetAcknowledged);
-            } else {
+            // After a refusal for a purge the seed goes on as `--without-archive` does while the store is down.
+            if (!needsARestore) {
                 salvager.heeding(catalog);
             }
             Boot paused = tries == 1 && dice.oneIn(2) ? dice.pick(members).boot() : null;
@@ -391,8 +423,9 @@ public final class Disasters {
                             signed -> catalog.put(signed, dice), _ -> !stumbles || dice.oneIn(2));
             Stream.ofNullable(record).forEach(records::add);
             needsARestore |= salvager.hasMetAPurge();
-            if (erasers != null && salvager.hasWaivedErasures()) {
-                erasers.forgetAcknowledged();
+            isDoubted |= salvager.hasWaivedErasures();
+            if (isDoubted && !hasRetiredSigner(catalog, shard)) {
+                throw new Violation("erasure", "those of shard " + shard + " are doubted, and no signer is retired");
             }
             if (needsARestore && survived.stream().anyMatch(fact -> OneHistory.holds(fact, purged.get(shard)))) {
                 throw new Violation("progress", "a copy of shard " + shard + " from after the purge is refused");
@@ -413,14 +446,17 @@ public final class Disasters {
                     : replica.history().equals(record);
             if (world.scheduler.runUntil(() -> serving(shard).anyMatch(recovered),
                     (record == null ? 3 : 20) * SECOND)) {
-                Fact first = Objects.requireNonNull(committed(
-                        serving(shard).filter(recovered).findFirst().orElseThrow()));
+                Replica leader = serving(shard).filter(recovered).findFirst().orElseThrow();
+                Fact first = Objects.requireNonNull(committed(leader));
                 if (!survived.stream().allMatch(fact -> OneHistory.holds(first, fact))) {
                     throw new Violation("best copy", first + " goes on without one of " + survived);
                 }
                 check.goesOnFrom(first);
-                awaitErasures(shard);
-                return;
+                histories.put(shard, leader.history());
+                if (awaitErasures(shard)) {
+                    return needsARestore || isDoubted;
+                }
+                continue;
             }
             refused = nodes != null && record == null && !salvager.hasMetAPurge();
             if (record != null && !stumbles) {

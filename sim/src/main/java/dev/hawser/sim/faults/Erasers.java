@@ -6,17 +6,25 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.client.Passes;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.sim.checks.GoneIsGone;
 import dev.hawser.sim.checks.OneHistory;
 import dev.hawser.sim.world.Dice;
+import dev.hawser.sim.world.History.Fact;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes and erases streams through {@link Disasters}, and purges between them. A purge may be paused across one. */
@@ -31,7 +39,8 @@ final class Erasers {
     /** The streams from here on are not erased. Each has one marker, so that its events in a lost history are sought too. */
     private int firstOpen;
     private int events;
-    private final Set<String> acknowledged = new TreeSet<>();
+    /** With their shards. */
+    private final Map<String, Integer> acknowledged = new TreeMap<>();
     private final Set<String> shown = new TreeSet<>();
     private @Nullable PurgeCommand paused;
     private boolean goesOn;
@@ -59,21 +68,28 @@ final class Erasers {
         List.copyOf(world.network.running()).stream().filter(boot -> shard != null && boot.leads(shard))
                 .forEach(boot -> world.call(boot, request, reply -> {
                     if (reply instanceof Reply.Erased) {
-                        acknowledged.add("s" + stream);
+                        acknowledged.put("s" + stream, Objects.requireNonNull(shard));
                     }
                 }));
     }
 
-    /** For a shard that goes on without the archive, on an operator's word. */
-    void forgetAcknowledged() {
-        acknowledged.clear();
+    /** For a shard that goes on from this entry without the archive's erasures, on an operator's word. */
+    void forgetThoseAfter(Fact last) {
+        Set<String> made = OneHistory.backFrom(last).stream()
+                .flatMap(fact -> fact.entry.body() instanceof RulingEntry entry
+                        && entry.ruling() instanceof Removal removal
+                                ? Stream.of(removal.name())
+                                : Stream.empty())
+                .collect(Collectors.toSet());
+        acknowledged.entrySet()
+                .removeIf(each -> each.getValue() == last.entry.shard() && !made.contains(each.getKey()));
     }
 
     /** Asks every node for each stream whose erasure was acknowledged. */
     void requireHidden() {
-        for (String stream : acknowledged) {
+        for (String stream : acknowledged.keySet()) {
             List.copyOf(world.network.running()).forEach(boot -> world.call(boot,
-                    new Request.Read(writer, TENANT, stream, 0, 1, false, null), reply -> {
+                    new Request.Read(writer, TENANT, stream, 0, 1, true, null), reply -> {
                         if (reply instanceof Reply.Page) {
                             shown.add(stream);
                         }

@@ -7,17 +7,15 @@ import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.archive.volume.ChainPage;
 import dev.hawser.directory.records.Change;
 import dev.hawser.protocol.archive.ArchiveLocation;
-import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.sim.checks.GoneIsGone;
 import dev.hawser.sim.world.Dice;
-import dev.hawser.sim.world.History;
 import dev.hawser.sim.world.Violation;
 import dev.hawser.sim.world.World;
+import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -108,7 +106,7 @@ public final class Purger {
                 throw new Violation("progress", "the cluster is not purged: " + trouble);
             }
             if (trouble.contains("there is a hold")) {
-                if (!hasLostHistory()) {
+                if (!mayHaveLostHistory()) {
                     throw new Violation("progress", "no history was lost, and yet: " + trouble);
                 }
                 releaseHolds();
@@ -117,19 +115,23 @@ public final class Purger {
         }
     }
 
-    /** Whether the store has the chain of a volume that ends at an entry which its shard's log lacks. */
-    private boolean hasLostHistory() {
-        Map<String, byte[]> objects = ((MemoryStore) world.archive.faultless()).objects();
-        return objects.entrySet().stream().filter(object -> object.getKey().matches("shards/\\d+/\\w+-0"))
-                .anyMatch(chain -> {
-                    ChainPage.Link last = null;
-                    for (WireReader in = new WireReader(chain.getValue()); in.hasMore();) {
-                        last = ChainPage.read(world.cluster(), in).links().getLast();
-                    }
-                    LogPosition end = Objects.requireNonNull(last).position();
-                    List<History.Fact> log = world.history.log(last.header().shard());
-                    return end.index() > log.size() || !log.get((int) end.index() - 1).entry.position().equals(end);
-                });
+    /** Whether the store has the chain of a volume that ends at an entry which its shard's log lacks, or one that it has spoilt. */
+    private boolean mayHaveLostHistory() {
+        return ((MemoryStore) world.archive.faultless()).objects().entrySet().stream()
+                .anyMatch(object -> object.getKey().matches("shards/\\d+/\\w+-0") && !endsInTheLog(object.getValue()));
+    }
+
+    private boolean endsInTheLog(byte[] chain) {
+        ChainPage.Link last = null;
+        try {
+            for (WireReader in = new WireReader(chain); in.hasMore();) {
+                last = ChainPage.read(world.cluster(), in).links().getLast();
+            }
+        } catch (MalformedException _) {
+            return false;
+        }
+        return last != null && world.history.log(last.header().shard()).stream().map(fact -> fact.entry.position())
+                .anyMatch(last.position()::equals);
     }
 
     /** As the manual says, for what a restore may have given up. */

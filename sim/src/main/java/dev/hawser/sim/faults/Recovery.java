@@ -10,6 +10,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.consensus.Replica;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Placement;
@@ -18,6 +19,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.quorum.RecoveryStatus;
+import dev.hawser.sim.checks.WayBack;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.History;
@@ -44,6 +46,7 @@ public final class Recovery {
     private static final long LOOK_EVERY = 100 * MILLI;
     /** How long the operator waits before vouching, so that shards which do not need it show that they do not. */
     private static final long VOUCH_AFTER = 3 * SECOND;
+    private static final long BEGIN_AFTER = 30 * SECOND;
 
     private final Set<Boot> seenFailed = new HashSet<>();
     private final World world;
@@ -144,7 +147,34 @@ public final class Recovery {
                 vouchAt = world.scheduler.now() + VOUCH_AFTER;
                 vouch.run();
             }
+            if (world.scheduler.now() - start > BEGIN_AFTER) {
+                IntStream.range(0, world.shape.shards()).filter(this::cannotBegin).forEach(this::begin);
+            }
             world.scheduler.run(LOOK_EVERY);
+        }
+    }
+
+    /** A shard begins with every founder's vote, and below the fifth level only before it has a tenant. */
+    private boolean cannotBegin(int shard) {
+        Directory directory = world.history.directory();
+        return world.history.log(shard).isEmpty() && (world.keys.genesis().voters(shard).stream()
+                .anyMatch(node -> directory.topology().node(node).removed())
+                || (!directory.awaitsFounding(shard)
+                        && directory.tenants().stream().anyMatch(tenant -> tenant.shards().contains(shard))));
+    }
+
+    /** With {@code --accept-loss}, if {@code status} calls for that. */
+    private void begin(int shard) {
+        Salvager salvager = new Salvager(world, operator);
+        List<Boot> nodes = salvager.agreed(shard, Set.copyOf(world.keys.genesis().voters(shard)));
+        if (nodes == null) {
+            return;
+        } else if (world.history.directory().level() < Build.FOURTH_LEVEL) {
+            // The command says that a recovery ends it.
+            world.unwatchAll(WayBack.class);
+        }
+        if (salvager.recover(shard, nodes, List.of(), _ -> {}, _ -> true) != null) {
+            world.scheduler.runUntil(() -> !world.history.log(shard).isEmpty(), VOUCH_AFTER);
         }
     }
 

@@ -32,14 +32,16 @@ public record Survey(World world) {
         return look(world.network.running());
     }
 
-    /** Any other node is silent, and so is one that answers too late. At least one must be given. */
+    /** Any other node is silent, and so is one that answers too late. Removed nodes count for nothing. At least one must be given. */
     public ClusterStatus look(List<Boot> inReach) {
         List<Boot> nodes = List.copyOf(inReach);
         Map<Integer, NodeReport> given = ask(nodes, Engine::report, PATIENCE);
         List<Boot> answering = nodes.stream().filter(boot -> given.containsKey(boot.node())).toList();
         Directory best = bestDirectory(answering.isEmpty() ? nodes : answering);
-        Map<Integer, NodeStatus> reports = answering.stream().collect(Collectors.toMap(Boot::node,
-                boot -> status(Objects.requireNonNull(given.get(boot.node())), boot.engine().directory())));
+        Map<Integer, NodeStatus> reports = answering.stream()
+                .filter(boot -> !best.topology().hasNode(boot.node()) || !best.topology().node(boot.node()).removed())
+                .collect(Collectors.toMap(Boot::node,
+                        boot -> status(Objects.requireNonNull(given.get(boot.node())), boot.engine().directory())));
         return new ClusterStatus(new DirectoryView(best.version(), 0, best.topology()), reports,
                 best.topology().members().stream().map(NodeEntry::id).filter(node -> !reports.containsKey(node))
                         .collect(Collectors.toMap(node -> node, _ -> "no answer")));
