@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,8 +51,6 @@ final class FeedPrinter {
     private long left;
     private boolean troubled;
     private @Nullable String followed;
-    /** As JSON, those that it has told of. */
-    private final Set<String> gaps = new LinkedHashSet<>();
     /** Held from printing events until the position knows of them, so that a stop comes before or after both. */
     private final ReentrantLock delivering = new ReentrantLock(true);
 
@@ -74,9 +73,10 @@ final class FeedPrinter {
     private void printPages(@Nullable String cursor) {
         FeedBatch page = feeds.page(scope, cursor, pageSize());
         FeedEnd existing = null;
+        Set<String> gaps = new LinkedHashSet<>();
         boolean more;
         while (true) {
-            noteGaps(page);
+            noteGaps(page, gaps);
             left -= page.events().size();
             String last = existing == null ? null : existing.ifKnown();
             more = page.more() && (last == null || feeds.isBehind(scope, page.cursor(), last));
@@ -198,9 +198,15 @@ final class FeedPrinter {
         });
     }
 
+    /** A gap that reads like an earlier batch's stands for other events, so a reader that goes on is told again. */
     private void noteGaps(FeedBatch batch) {
+        noteGaps(batch, new HashSet<>());
+    }
+
+    /** @param told as JSON */
+    private void noteGaps(FeedBatch batch, Set<String> told) {
         for (Gap gap : batch.gaps()) {
-            if (gaps.add(EventJson.gap(gap))) {
+            if (told.add(EventJson.gap(gap))) {
                 terminal.note("hawser: passed over " + Terminal.printable(gap.describe()));
             }
         }

@@ -50,6 +50,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -95,6 +96,27 @@ class RemovedAnswersTest {
             cluster.awaitAtRest();
             checkAll("gone");
             assertEquals(2, client.append("acme", "log-b", 1, List.of(kept("b2"))).version());
+        }
+    }
+
+    @Test
+    void theCommandTellsOfALaterGapInTheSameStreamAsItFollows() throws Exception {
+        try (var started = new OperatedCluster(dir.resolve("cluster"), 1, 1, Map.of());
+                var connected = HawserClient.connect(Profile.load(started.profile))) {
+            cluster = started;
+            createTenant();
+            connected.append("acme", "log", List.of(gone("first")));
+            // More than a batch holds.
+            for (int thousand = 0; thousand < 3; thousand++) {
+                connected.append("acme", "kept", IntStream.range(thousand * 1000, thousand * 1000 + 1000)
+                        .mapToObj(number -> kept("k" + number)).toList());
+            }
+            connected.append("acme", "log", List.of(gone("second")));
+            connected.append("acme", "kept", List.of(kept("last")));
+            cluster.ok("retention set acme --prefix log --max-age 1s --yes");
+            cluster.await("they expire", () -> connected.read("acme", "log", ReadOptions.forward()).events().isEmpty());
+            String told = cluster.ok("read acme --follow --limit 3001").err();
+            assertEquals(2, told.lines().filter(line -> line.contains("passed over expired events")).count(), told);
         }
     }
 
