@@ -82,6 +82,24 @@ class BlockAcksTest {
         });
     }
 
+    @Test
+    void aReplicasOwnCopyCountsOnlyOnceItIsSynced() {
+        Stage.play(s -> {
+            Withheld block = Withheld.fromB(s);
+            s.b.stallDisk(true);
+            block.deliverBlock();
+            block.deliverAcks(s.a, s.c);
+            // A third ack has the block counted before B's sync, though it leaves the entry out.
+            BitSet excluded = new BitSet();
+            excluded.set(0);
+            s.deliver(s.d, s.b, new Message.BlockAck(block.sent(s.d, Message.BlockAck.class).root(), excluded));
+            s.run(MILLI);
+            assertFalse(block.isCommitted());
+            s.b.stallDisk(false);
+            s.within(20 * MILLI, "B commits", block::isCommitted);
+        });
+    }
+
     /** The move stays at its first step, since the other new member is down. */
     @Test
     void aLearnersAckMakesNoMajority() {

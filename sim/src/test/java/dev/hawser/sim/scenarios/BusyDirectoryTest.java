@@ -74,18 +74,25 @@ class BusyDirectoryTest {
             Machine restarted = far.getLast();
             s.dam((_, to, message) -> message instanceof Message.Deltas && to == behind.node);
             s.dam((from, _, message) -> message instanceof Message.VoteRequest && !from.machine.equals(behind));
+            Stage.Dam requests = s.dam(Message.VoteRequest.class, restarted);
             Stage.Dam preVotes = s.dam(Message.VoteResponse.class, behind);
             far.forEach(Machine::kill);
             far.forEach(Machine::start);
-            s.until("all have backed it",
-                    () -> preVotes.held.stream().map(Stage.Dam.Held::from).distinct().count() == 4);
+            s.until("the others have backed it",
+                    () -> preVotes.held.stream().map(Stage.Dam.Held::from).distinct().count() == 3);
             s.operator.revokeCredential(s.key);
-            s.until("the key is revoked", () -> restarted.boot().engine().directory().unrevoked(s.key) == null);
-            s.run(SECOND);
+            s.until("the key is revoked",
+                    () -> far.stream().skip(1)
+                            .allMatch(node -> node.boot().engine().directory().unrevoked(s.key) == null));
             restarted.kill();
             restarted.start();
-            s.run(SECOND);
+            s.run(50 * MILLI);
             preVotes.held.clear();
+            // It asks again before the voters' timers end, at which they would forget their bars anyway.
+            Message again = requests.held.stream().filter(each -> each.from().machine.equals(behind)).findFirst()
+                    .orElseThrow().message();
+            requests.remove();
+            far.stream().skip(1).forEach(voter -> s.deliver(behind, voter, again));
             s.never(10 * SECOND, "it is backed again", () -> !preVotes.held.isEmpty());
         });
     }

@@ -273,8 +273,11 @@ class MisledReplicaTest {
                     () -> !request.held.isEmpty() || s.committed(s.a) > stalledAt);
             s.assume(s.committed(s.a) == stalledAt && misled.equals(s.replica(s.e)));
             s.isolate(s.anyLeads(s.d) ? s.a : s.d);
+            // In time, E would also find a signed rival by asking for ever earlier entries.
+            Stage.Dam earlier = s.dam(Message.RepairResponse.class, s.e);
             request.release();
             s.until("E drops its log", () -> !misled.equals(s.replica(s.e)));
+            earlier.remove();
             assertMendsItself(s, token);
         });
     }
