@@ -165,7 +165,7 @@ class BudgetTest {
             s.until("F has one shard's history", () -> ends.keySet().stream()
                     .anyMatch(shard -> last(f, shard) >= ends.get(shard)));
             List<Long> copied = ends.keySet().stream().map(shard -> last(f, shard)).sorted().toList();
-            assertTrue(copied.get(copied.size() - 2) < copied.getLast() / 2, "F has " + copied + " of " + ends);
+            assertTrue(copied.get(copied.size() - 2) < copied.getLast() / 4, "F has " + copied + " of " + ends);
             s.within(100 * SECOND, "F has all", () -> ends.keySet().stream()
                     .allMatch(shard -> last(f, shard) >= ends.get(shard)));
             s.e.start();
