@@ -1,5 +1,6 @@
 package dev.hawser.engine.archive;
 
+import dev.hawser.archive.store.Content;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Build;
@@ -15,10 +16,10 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Finds out whether an outage of the store is only this node's, which should then lead nothing, since only a leader archives. It goes by
- * one call that it and its peers all make. That a peer has no trouble says nothing: it may not have tried yet. On the loop.
+ * calls that it and its peers all make. That a peer has no trouble says nothing: it may not have tried yet. On the loop.
  */
 final class StoreTrials {
-    private static final String EMPTY_FOLDER = "trial/";
+    private static final String PROBES = "probes/";
     private static final long CONVINCING_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -69,7 +70,10 @@ final class StoreTrials {
 
     private boolean answers(ObjectStore store) {
         try {
-            var _ = store.list(EMPTY_FOLDER, "");
+            // A store with no probe was never made an archive, and must stay empty for restarted members to see that.
+            if (!store.list(PROBES, "").isEmpty()) {
+                store.put(probeName(), Content.of(new byte[1]));
+            }
             return true;
         } catch (StoreException _) {
             return false;
@@ -77,6 +81,11 @@ final class StoreTrials {
             loop.platform.requestFailed(unexpected);
             return false;
         }
+    }
+
+    /** A name that is taken may not test the right to write, and a node deletes nothing. So each minute has one. */
+    private String probeName() {
+        return PROBES + "node-" + loop.self() + "-" + TimeUnit.MILLISECONDS.toMinutes(loop.platform.wallMillis());
     }
 
     private void onOwnTrial(boolean passed) {
