@@ -62,8 +62,7 @@ public final class LagWatch implements AutoCloseable {
                     Math.max((nowMillis - each.getKey().unreadMillis()) / 1000,
                             TimeUnit.NANOSECONDS.toSeconds(began - each.getValue())),
                     each.getKey().isSure())));
-            long worked = System.nanoTime() - began - slices.waitedNanos();
-            dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * worked);
+            dueAt = System.nanoTime() + Math.min(LONGEST_REST_NANOS, REST * slices.workedNanos());
         }
     }
 

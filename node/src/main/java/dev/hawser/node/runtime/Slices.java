@@ -19,32 +19,28 @@ final class Slices implements AutoCloseable {
     private final Urgency urgency;
     private final BooleanSupplier wanted;
     private final Semaphore turn = new Semaphore(0);
-    private long paidThrough;
-    private long waitedNanos;
+    private final long began = THREADS.getCurrentThreadCpuTime();
+    private long paidThrough = began;
 
     /** On the job's thread. */
     Slices(Engine engine, Urgency urgency, BooleanSupplier wanted) {
         this.engine = engine;
         this.urgency = urgency;
         this.wanted = wanted;
-        paidThrough = THREADS.getCurrentThreadCpuTime();
     }
 
     /** Call between small steps. It waits for the next turn once a slice is spent, and returns whether the job is still wanted. */
     boolean mayGoOn() {
         if (THREADS.getCurrentThreadCpuTime() - paidThrough >= Budget.SLICE_NANOS) {
             pay();
-            long began = System.nanoTime();
-            boolean hasTurn = awaitTurn();
-            waitedNanos += System.nanoTime() - began;
-            return hasTurn;
+            return awaitTurn();
         }
         return wanted.getAsBoolean();
     }
 
-    /** For all its turns so far. */
-    long waitedNanos() {
-        return waitedNanos;
+    /** Of CPU, so far. */
+    long workedNanos() {
+        return THREADS.getCurrentThreadCpuTime() - began;
     }
 
     private boolean awaitTurn() {
