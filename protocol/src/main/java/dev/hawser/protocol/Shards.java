@@ -2,6 +2,8 @@ package dev.hawser.protocol;
 
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /** Shard numbers. Tenants' shards count from 0; the directory is one more shard, numbered below them. */
 public final class Shards {
@@ -23,6 +25,11 @@ public final class Shards {
     /** The fewest of so many voters that are more than half. */
     public static int majority(int voters) {
         return voters / 2 + 1;
+    }
+
+    /** The least figure that a majority of so many voters keep within. It is empty if too few of them have one. */
+    public static OptionalLong ofMajority(int voters, LongStream figures) {
+        return figures.sorted().skip(majority(voters) - 1).findFirst();
     }
 
     public static WireWriter write(int shard, WireWriter out) {

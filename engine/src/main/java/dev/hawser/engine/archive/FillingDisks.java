@@ -59,12 +59,12 @@ final class FillingDisks {
 
     /** A shard with too few members that can write takes no appends anyway, and must not slow the others. */
     private long roomOfMajority(List<Integer> voters) {
-        long[] rising = voters.stream()
+        // Negated, since the best majority has the most.
+        return -Shards.ofMajority(voters.size(), voters.stream()
                 .filter(node -> (node == loop.self() || set.failureDetector.reachable(node))
                         && !set.host.diskFull(node))
-                .mapToLong(node -> rooms.containsKey(node) ? rooms.get(node).bytes : NOT_FILLING).sorted().toArray();
-        int spare = rising.length - Shards.majority(voters.size());
-        return spare < 0 ? NOT_FILLING : rising[spare];
+                .mapToLong(node -> rooms.containsKey(node) ? -rooms.get(node).bytes : -NOT_FILLING))
+                .orElse(-NOT_FILLING);
     }
 
     private Stream<HostedShard> shards() {

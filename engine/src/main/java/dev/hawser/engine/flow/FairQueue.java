@@ -3,6 +3,7 @@ package dev.hawser.engine.flow;
 import dev.hawser.api.Reply;
 import dev.hawser.engine.loop.Settings;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.Shards;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -359,7 +360,7 @@ public final class FairQueue {
         accounts.values().removeIf(each -> each.proposedBytes == 0 && each.waitingBytes == 0 && !each.inLine);
         sets.values().removeIf(set -> set.lanes == 0);
         sets.forEach((voters, set) -> set.window.setRoundTrip(
-                voters.stream().mapToLong(roundTrips::applyAsLong).sorted().toArray()[voters.size() / 2]));
+                Shards.ofMajority(voters.size(), voters.stream().mapToLong(roundTrips::applyAsLong)).orElseThrow()));
     }
 
     /** How long the last commit would have taken with no queue. */
