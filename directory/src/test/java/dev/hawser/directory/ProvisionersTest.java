@@ -17,9 +17,11 @@ import dev.hawser.directory.records.Credential;
 import dev.hawser.directory.records.DirectoryRecord;
 import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.records.SignedCommand;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.testkit.KnownBug;
 import dev.hawser.wire.WireWriter;
 import java.time.Instant;
 import java.util.Arrays;
@@ -226,5 +228,18 @@ class ProvisionersTest {
                         first.directory.wantsReport(first.sign(first.command(List.of(change)), 0))));
         assertFalse(first.directory.wantsReport(first.command(List.of(first.tenant("u", 1)))
                 .sign(first.genesis.cluster(), admin.key(), 0, first.authorities.getFirst())));
+    }
+
+    /** Nodes count these against their heap, and refuse provisioners at half of it. */
+    @Test
+    void aSignupThatIsUndoneLeavesNoAccount() {
+        raiseTo(Build.FIFTH_LEVEL);
+        assertNull(cluster.run(new Change.SetArchive(ArchiveLocation.folder("/archive"))));
+        int before = directory.tenantCount() + directory.credentials().size();
+        BearerKey key = newKey();
+        assertNull(cluster.run(cluster.tenant("trial", 1), issuing(key, Access.READ_WRITE, "trial")));
+        assertNull(cluster.run(new Change.RevokeCredential(key.hash().high()), new Change.DeleteTenant("trial")));
+        KnownBug.shows("accounts are kept", () -> assertEquals(before,
+                directory.tenantCount() + directory.credentials().size(), "accounts are kept"));
     }
 }

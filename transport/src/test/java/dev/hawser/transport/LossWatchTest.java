@@ -3,6 +3,7 @@ package dev.hawser.transport;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.testkit.KnownBug;
 import dev.hawser.wire.WireWriter;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,8 +53,18 @@ class LossWatchTest {
             "75000, 70000, 9, 10, reno, kept", "75000, 30000, 9, 40, reno, kept", "75000, 100, 3, 40, reno, kept",
             "75000, 100, 9, 40, reno, replaced", "75000, 70000, 9, 40, missing, kept"})
     void onlyALongPathThatLossHoldsBackIsChangedAndNoByteIsLost(long trip, long quickestTrip, long losses,
-            long inFlight,
-            String wanted, String fate) throws Exception {
+            long inFlight, String wanted, String fate) throws Exception {
+        play(trip, quickestTrip, losses, inFlight, wanted, fate);
+    }
+
+    /** The node that sends a reader's pages cannot dial again, so only a change in place would help it. */
+    @Test
+    void anyConnectionWhosePathHasBecomeLongAndLossyIsChanged() {
+        KnownBug.shows("the algorithm", () -> play(75_000, 100, 9, 40, "reno", "changed"));
+    }
+
+    private static void play(long trip, long quickestTrip, long losses, long inFlight, String wanted, String fate)
+            throws Exception {
         AtomicLong looks = new AtomicLong();
         EventLoopGroup loops = Sockets.loops("test", 1);
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -71,7 +83,7 @@ class LossWatchTest {
             }
             try (Socket accepted = server.accept()) {
                 assertEquals(WRITES * BYTES, accepted.getInputStream().readNBytes(WRITES * BYTES).length);
-                assertEquals(fate.equals("changed") ? wanted : usual, algorithm(channel));
+                assertEquals(fate.equals("changed") ? wanted : usual, algorithm(channel), "the algorithm");
                 assertEquals(fate.equals("replaced"), new AnyConnection(channel).needsReplacing());
             }
         } finally {

@@ -116,10 +116,14 @@ final class RemovingShard {
 
     /** One that runs a task before each of its writes and deletions. */
     Function<Boolean, Result> prepare(Consumer<String> beforeChange) {
+        return prepareWatching("put|delete", beforeChange);
+    }
+
+    Function<Boolean, Result> prepareWatching(String methods, Consumer<String> beforeCall) {
         Object watched = Proxy.newProxyInstance(getClass().getClassLoader(),
                 new Class<?>[]{ObjectStore.class, Shredder.class}, (_, method, arguments) -> {
-                    if (method.getName().matches("put|delete")) {
-                        beforeChange.accept(method.getName() + " " + arguments[0]);
+                    if (method.getName().matches(methods)) {
+                        beforeCall.accept(method.getName() + " " + arguments[0]);
                     }
                     try {
                         return method.invoke(shard.memory, arguments);

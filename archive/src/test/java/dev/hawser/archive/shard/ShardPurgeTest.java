@@ -77,6 +77,18 @@ class ShardPurgeTest {
         assertEquals(0, removing.purge().rewritten());
     }
 
+    /** It fetches them one after another, which takes long once a shard has tens of thousands of volumes. */
+    @Test
+    void aPurgeFetchesNoBaseFromBeforeTheLastIfNothingHasBeenRemovedSince() {
+        String old = shard.objects.baseName(shard.base.digest());
+        removing.removeOfEachScope();
+        removing.purge();
+        AtomicInteger fetches = new AtomicInteger();
+        assertEquals(0, removing.prepareWatching("get|open", call -> fetches.addAndGet(call.endsWith(old) ? 1 : 0))
+                .apply(false).rewritten());
+        KnownBug.shows("fetches of an old base", () -> assertEquals(0, fetches.get(), "fetches of an old base"));
+    }
+
     @Test
     void anExpiredIdIsStillFoundAndANeighbourKeepsItsGreatestIdAndItsObjects() {
         Base large = shard.base;

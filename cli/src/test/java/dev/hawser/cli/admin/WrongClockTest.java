@@ -1,11 +1,16 @@
 package dev.hawser.cli.admin;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
+import dev.hawser.admin.pki.Authority;
+import dev.hawser.testkit.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,6 +43,14 @@ class WrongClockTest {
             cluster.refused("keys recover", "this machine's clock");
             cluster.ok("tenant create acme");
         }
+    }
+
+    /** `cluster init` has nobody to ask for the time. */
+    @Test
+    void aCallerWhoseClockIsThreeDaysBehindTheFoundersTakesANewClustersRoot() {
+        Date callers = Date.from(Instant.now().minus(Duration.ofDays(3)));
+        KnownBug.shows("CertificateNotYetValidException",
+                () -> assertDoesNotThrow(() -> Authority.create().ca().checkValidity(callers)));
     }
 
     private static void setBack(OperatedCluster cluster, int node) throws Exception {

@@ -155,6 +155,20 @@ class CutOffNodesTest {
         });
     }
 
+    /** No copy can show that no lost order has moved a shard to it. */
+    @Test
+    void aSilentNodeThatHasNoShardHoldsUpNoRecovery() {
+        play(s -> {
+            Machine spare = s.nodes.getLast();
+            loseTheOrders(s, spare);
+            KnownBug.shows("it waits for the spare",
+                    () -> assertTrue(recoverWithout(s, DIRECTORY, spare), "it waits for the spare"));
+            s.network.heal();
+            s.run(5 * SECOND);
+            assertTrue(recoverWithout(s, DIRECTORY));
+        });
+    }
+
     private static void addTwoNodes(Stage s) {
         for (int added : List.of(7, 8)) {
             s.operator.addNode();

@@ -29,6 +29,7 @@ import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -130,6 +131,23 @@ class LostMembersTest {
                 declare(s, s.a, s.b);
                 assertKept(s, y, s.c, s.d, s.e);
             }
+        });
+    }
+
+    /** A statement that outlasted restarts could revive a history that a recovery gave up. */
+    @Test
+    void besideTwoLostMembersOneRestartNeedsNoSecondStatement() {
+        Stage.play(s -> {
+            Reply.Appended x = s.commit();
+            s.a.cutPower();
+            s.b.cutPower();
+            restart(s.e);
+            declare(s, s.a, s.b);
+            assertKept(s, x, s.c, s.d, s.e);
+            restart(s.e);
+            s.run(3 * SECOND);
+            KnownBug.shows("the shard has a leader",
+                    () -> s.within(30 * SECOND, "the shard has a leader", () -> s.anyLeads(s.c, s.d, s.e)));
         });
     }
 

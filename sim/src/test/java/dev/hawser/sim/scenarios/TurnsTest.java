@@ -23,6 +23,7 @@ import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.Watcher;
 import dev.hawser.storage.EntryMeter;
+import dev.hawser.testkit.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -147,6 +148,20 @@ class TurnsTest {
                     new Request.Append(s.key, Stage.TENANT, "audit", Request.Append.ANY_VERSION, stored));
             assertTrue(retry.reply.duplicate());
             assertTrue(retry.mostInOneTask < 20 * MIB, retry.mostInOneTask + " bytes");
+        });
+    }
+
+    /** So on a busy node, one whose events lie in 1,000 large entries may be late at every try. */
+    @Test
+    void aBatchOfRepeatsGoesOnFromWhereItsLastTryCame() {
+        play(s -> {
+            Request batch = new Request.Batch(s.key, Stage.TENANT,
+                    storeAudit(s, 8).stream().map(event -> append("audit", event)).toList());
+            Bill first = new Bill(s, batch);
+            Bill second = new Bill(s, batch);
+            assertTrue(results(second.reply).stream().allMatch(Reply::duplicate));
+            KnownBug.shows("it reads all again",
+                    () -> assertTrue(second.bytes < first.bytes / 2, "it reads all again"));
         });
     }
 
