@@ -9,3 +9,12 @@
 - **Tests.** `HeadsReplayTest`, `ColdStreamsTest.theirLostHeadsAreMadeAgainFromTheEvents`.
 - **Cost.** The leader and its signers each read all entries that the table covers, and the shard archives nothing meanwhile. A stream whose expired events are among them needs the store for each new id. Not timed.
 - **Left.** It begins at the next flush, or at a merge that meets the loss. Until then a restore keeps nothing of the shard. It takes at most four objects, and needs the shard's entries to be sound.
+
+## The heads that were made again never reached the nodes
+
+- **Found by.** A model tester of the core (`remade-heads-never-reach-the-nodes`).
+- **How it showed.** On a quiet shard, `archive flush` and `archive verify` exited 0, and cold streams still got 503, also after restarts.
+- **Cause.** A node looked for a swept base only if a removal had come since its own. The test had hidden that, since its nodes kept no log, and so took every base.
+- **Fix.** A node looks at each new base of a shard that has ever had a removal (`LocalWipe`).
+- **Test.** The same, whose nodes now keep the new volume.
+- **Cost.** One more small read of the store for each volume of such a shard, at each member.

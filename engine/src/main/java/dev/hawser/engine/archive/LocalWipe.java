@@ -107,7 +107,10 @@ public final class LocalWipe {
         }
     }
 
-    /** Only a purge has a base swept. So a node that was away, or whose disk was put back, needs no telling once it has the certificate. */
+    /**
+     * Only a purge has a base swept, or the loss of a purged shard's heads. So a node that was away, or whose disk was put back, or whose base
+     * names those heads, needs no telling once it has the certificate.
+     */
     private void followSweep(HostedShard shard) {
         StoredBase own = loop.store.trims().base(shard.id);
         if (own != null) {
@@ -116,7 +119,7 @@ public final class LocalWipe {
         ArchiveCertificate newest = readBack.newest(shard);
         if (newest != null
                 && newest.through() > lookedAt.getOrDefault(shard.id, own == null ? 0 : own.certificate().through())
-                && loop.store.rulings(shard.id).lastRemoval() > (own == null ? 0 : own.base().sweptThrough())) {
+                && loop.store.rulings(shard.id).lastRemoval() > 0) {
             lookedAt.put(shard.id, newest.through());
             lane.run(shard.id, Urgency.REDUNDANCY,
                     () -> set.histories.objects(shard.id).base(newest.statement().base()),

@@ -6,7 +6,7 @@ import static dev.hawser.sim.scenarios.Archiving.members;
 import static dev.hawser.sim.scenarios.Archiving.trimmed;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -118,6 +118,10 @@ class ColdStreamsTest {
             assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
             Base damaged = WipesTest.flush(s, Archiver.Depth.VOLUME);
             s.run(5 * SECOND);
+            // Too little for the heads, but enough for the next volume, which so is not trimmed.
+            s.world.localRetentionBytes = 20 * STREAMS;
+            Archiving.restart(s, members(s));
+            s.run(5 * SECOND);
             Archiving.objects(s)
                     .remove(WipesTest.objects(s).name(damaged.heads().getFirst().leaves().getFirst().object()));
 
@@ -125,6 +129,13 @@ class ColdStreamsTest {
             s.within(30 * SECOND, "the flush ends", flushed::isDone);
             flushed.join();
             assertTrue(s.report(s.leader(members(s))).alarms().toString().contains("made again from the events"));
+            // The shard is quiet, and no purge tells the nodes to take the new base.
+            s.run(15 * SECOND);
+            for (Machine member : members(s)) {
+                member.boot().engine().histories().dropCaches();
+                assertInstanceOf(Reply.Streams.class,
+                        s.ask(member, new Request.Streams(s.key, Stage.TENANT, 0, "", "", Limits.PAGE_EVENTS)));
+            }
             assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
             Stage.assertRefused(s.ask(s.leader(members(s)), append(s, MARKED, 1, "e2")), ErrorCode.ERASED);
             assertEquals(2, commit(s, append(s, "invoice-9", 1, "e2")).version());
