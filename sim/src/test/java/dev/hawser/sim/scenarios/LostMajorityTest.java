@@ -27,7 +27,9 @@ import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.sim.world.World;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -265,6 +267,29 @@ class LostMajorityTest {
             s.never(10 * SECOND, "it begins from nothing", () -> s.anyLeads(s.a, s.b, s.c));
             s.acceptLoss(0);
             assertEquals(1, s.commit().version());
+        });
+    }
+
+    /** Only the directory's record shows that this one has begun. */
+    @Test
+    void soDoesOneThatHasNoTenant() {
+        Stage.play(Shape.plain(6, 3, 2), s -> {
+            s.assume(s.world.history.directory().tenants().stream().noneMatch(tenant -> tenant.shards().contains(1)));
+            Map<Boolean, List<Machine>> byMembership = s.nodes.stream().collect(
+                    Collectors.partitioningBy(node -> s.world.keys.genesis().voters(1).contains(node.node)));
+            List<Machine> rebuilt = byMembership.get(true);
+            List<Integer> others = Stage.ids(byMembership.get(false).toArray(Machine[]::new));
+            s.operator.move(DIRECTORY, others);
+            s.operator.move(0, others);
+            s.run(SECOND);
+            s.settle();
+            s.endChecks();
+            s.endsDown();
+            s.world.history.acceptLoss(1, 0);
+            rebuilt.forEach(Machine::restoreFirstBoot);
+            rebuilt.forEach(Machine::start);
+            s.never(10 * SECOND, "it begins from nothing", () -> rebuilt.stream()
+                    .map(node -> node.boot().engine().replica(1)).anyMatch(each -> each != null && each.leads()));
         });
     }
 
