@@ -12,7 +12,18 @@
   Another found that these hints, named by place and version, missed a second move, and a move that was repeated after a put-back. They now name the order (`PutBackOrdersTest.aCopyOfAPlaceThatWasLeftInItsTurnIsRefusedToo`).
   The tests are `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys` and `PutBackOrdersTest.anOldPlaceIsToldOnceItIsBackAndPassesOnceItIsACopy`. [A survivor](survivor-leads-a-replaced-cluster.md) has a file of its own.
   Nodes that restarted before the old place was back never told it. They now go on until `archive set --done` (`PutBackOrdersTest.anOldPlaceIsToldThoughTheNodesHaveRestartedMeanwhile`).
-- **What is left, and why no node can mend it.** Whole bundles serve if they are from before `archive set`, or if their old place has no sign (`PutBackTest.wholeBundlesFromBeforeThereWasAnArchiveWait`, an expected failure).
+
+  A second reader, a model, found two cases that the proof below did not cover.
+
+  | Case | Now | Test |
+  |---|---|---|
+  | All nodes were lost in the move's first second. | A node tries the old place before it writes a certificate or the directory to the new one (`Farewell`), and `archive set` waits for the sign. | `PutBackTest.wholeBundlesFromBeforeAMoveWaitThoughAllNodesWereLostInItsFirstSecond`, planted as `new-place-before-the-sign` |
+  | The nodes restarted during a move between S3 servers. | The bundle keeps the old server's keys until the move has ended. | `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys` |
+
+  Beside them, `--done` ended the tries for an old place that was still down, and so did a move of an archive with no events yet. The move now stays open until the sign is there, or an operator says `--old-place-gone`.
+  An old store that hangs holds up a node's archiving for 30 s after the move, and after each restart during it.
+- **What is left, and why no node can mend it.** Whole bundles serve if they are from before `archive set` (`PutBackTest.wholeBundlesFromBeforeThereWasAnArchiveWait`), or if their old place could not be written
+  from the move until the nodes were lost (`PutBackTest.andThoughTheOldPlaceWasDownUntilTheyWereLost`). Both are expected failures. In the second, `archive set` has warned.
 
   Take two runs that are the same until the copies are made. In the first, the power then fails and returns. In the second, the archive is set, or moved while the old place cannot be written; the cluster goes on; and the bundles are put back.
   A node's inputs are its bundle, its disk, its peers, the place that its directory names, and its clock. All but the clock have the same bytes in both runs, and a power cut may last any time. So it acts alike in both.
@@ -24,6 +35,6 @@
   | Refuse a move until the old place has the sign | A dead store is the main reason to move. It would take an operator's word, and leave the same case. |
   | Wait for an operator after every total restart | It ends a promise. |
 
-  The proof covers an old place that is down until the move is ended, and a move by an earlier release. A second reader, a model, pointed out two cases that it does not cover, and that are open:
-  nodes that are lost in the move's first second, for which `archive set` could wait for the sign; and a move between S3 servers whose nodes restart first, for which a node could keep the old keys.
+  The proof also covers a move by an earlier release, and a wrong `--old-place-gone`. It does not cover an old place that is down at the move and returns after every node has stopped trying:
+  by a second move, or below level 5 by a restart. The directory holds one old place, and only from level 5, so that would need a new record. `archive set` has warned in both.
   `--without-archive` at such a place skips the checks for purges and erasures, as the operator's word that the disks need none.

@@ -14,6 +14,7 @@ import dev.hawser.engine.directory.DirectoryReporter;
 import dev.hawser.engine.directory.DirectorySync;
 import dev.hawser.engine.directory.DirectoryWriter;
 import dev.hawser.engine.directory.Endorser;
+import dev.hawser.engine.directory.Farewell;
 import dev.hawser.engine.directory.Foundings;
 import dev.hawser.engine.directory.PastEntries;
 import dev.hawser.engine.directory.Publisher;
@@ -76,6 +77,7 @@ import dev.hawser.storage.Store;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -108,6 +110,7 @@ public final class Engine {
     private final Foundings foundings;
     private final Endorser endorser;
     private final RollCallTree rollCalls;
+    private final Publisher publisher;
     private final Archiver archiver;
     private final Stopwatches stopwatches;
     private final Enforcer enforcer;
@@ -168,7 +171,8 @@ public final class Engine {
         directoryWriter = new DirectoryWriter(loop, flusher, shards, sync);
         foundings = new Foundings(shards, flusher, directoryWriter::report, directoryReads::await);
         directoryReporter = new DirectoryReporter(loop, flusher, failureDetector, directoryWriter);
-        archiver = new Archiver(shards, proofs, new Publisher(loop, sync));
+        publisher = new Publisher(loop, sync);
+        archiver = new Archiver(shards, proofs, publisher);
         endorser = new Endorser(loop, flusher, directoryWriter);
         rollCalls = new RollCallTree(loop, flusher, failureDetector);
         recoveries = new RecoverySteps(shards, proofs, sync, directoryWriter);
@@ -386,6 +390,11 @@ public final class Engine {
 
     public CompletableFuture<PurgeProgress> purgeProgress(int shard) {
         return atReplica(shard, purgeLog::read);
+    }
+
+    /** What this node owes the archive's old place. Empty if it knows of none, or may publish nothing yet. */
+    public CompletableFuture<Optional<Farewell>> farewell() {
+        return onLoop(() -> Optional.ofNullable(publisher.farewell()).filter(_ -> publisher.isReady()));
     }
 
     public CompletableFuture<ArchiveReport> archiveReport() {

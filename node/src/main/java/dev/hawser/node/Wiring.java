@@ -73,7 +73,8 @@ final class Wiring implements Platform, LinkHost {
         Settings settings = Settings.of(config.node(), failureMillis, config.repairGrace().toMillis(),
                 config.memoryBytes(), config.cores()).withLeaderRate(config.leaderRate())
                 .withLocalRetention(config.localRetentionBytes());
-        archive = new ArchiveAccess(directory, config.bundle().archiveCredentials());
+        archive = new ArchiveAccess(directory, config.bundle().archiveCredentials(),
+                config.bundle().formerArchiveCredentials());
         links = new PeerLinks(new LinkSettings(config.node(), random().nextLong(), config.listenPeer(), config.seeds(),
                 settings.heartbeatMillis(), Math.max(LEAST_SILENCE_MILLIS, 3 * failureMillis),
                 Math.clamp(config.memoryBytes() / 64, 1 << 20, 16 << 20)), this, parts.keys(), parts.trust(),

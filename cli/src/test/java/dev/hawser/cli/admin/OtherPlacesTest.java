@@ -9,7 +9,6 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.directory.records.Change;
 import dev.hawser.node.config.Bundle;
 import dev.hawser.stores.Stores;
-import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -45,8 +44,8 @@ class OtherPlacesTest {
             Files.writeString(report, cluster.ok("archive verify --json").out());
             Vaults.copy(vault, next);
             cluster.ok("archive set " + next);
-            cluster.await("the old place says so",
-                    () -> cluster.run("archive verify " + vault).err().contains("has moved to " + next));
+            cluster.refused("archive verify " + vault, "has moved to " + next);
+            Vaults.flush(cluster);
             cluster.stop(1, 2, 3);
 
             Path bodies = Vaults.files(next).stream().filter(file -> file.toString().matches(".*/shards/0/\\w+-1"))
@@ -94,11 +93,21 @@ class OtherPlacesTest {
             assertTrue(shownToOld.stream().allMatch(each -> each.contains("=first/")), shownToOld::toString);
 
             cluster.stop(1);
-            cluster.start(1);
             shownToOld.clear();
-            shownToNew.clear();
-            cluster.await("the new server is asked again and again", () -> shownToNew.size() >= 4);
-            KnownBug.shows("it has no keys", () -> assertTrue(!shownToOld.isEmpty(), "it has no keys for the old one"));
+            cluster.start(1);
+            cluster.await("so it is after a restart", () -> !shownToOld.isEmpty());
+            assertTrue(shownToOld.stream().allMatch(each -> each.contains("=first/")), shownToOld::toString);
+
+            Path kept = new Bundle(cluster.bundle(1)).formerArchiveCredentials();
+            assertTrue(Files.exists(kept));
+            cluster.await("it goes on", () -> cluster.run("node vouch --without-archive 1").exit() == 0);
+            cluster.awaitAtRest();
+            String done = "archive set s3://vault/hawser --done --archive-endpoint http://127.0.0.1:"
+                    + next.getAddress().getPort();
+            cluster.refused(done, "the old place has no sign of the move");
+            cluster.ok(done + " --old-place-gone");
+            cluster.await("the old keys are deleted", () -> !Files.exists(kept));
+            cluster.ok(done);
         } finally {
             old.stop(0);
             next.stop(0);

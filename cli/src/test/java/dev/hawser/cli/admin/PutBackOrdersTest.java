@@ -219,7 +219,7 @@ class PutBackOrdersTest {
             Executable putBack = copy(cluster, "copy-", () -> Files.move(away, vault));
             Vaults.copy(vault, next);
             Files.move(vault, away);
-            cluster.ok("archive set " + next);
+            assertTrue(cluster.ok("archive set " + next).err().contains("the old place has no sign of the move"));
             cluster.ok("hold add acme");
             Vaults.flush(cluster);
             assertDoesNotThrow(putBack);
@@ -311,8 +311,7 @@ class PutBackOrdersTest {
 
     private static void moveAndAwaitFarewell(OperatedCluster cluster, Path from, Path to) throws Exception {
         cluster.ok("archive set " + to);
-        cluster.await("the old place says so",
-                () -> cluster.run("archive verify " + from + " --history newest").err().contains("has moved to " + to));
+        cluster.refused("archive verify " + from + " --history newest", "has moved to " + to);
     }
 
     @Test

@@ -1,15 +1,13 @@
 package dev.hawser.engine.archive;
 
-import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.engine.directory.Farewell;
 import dev.hawser.engine.directory.Publisher;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.Urgency;
-import dev.hawser.protocol.archive.ArchiveLocation;
-import dev.hawser.protocol.ids.Id128;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +33,7 @@ final class DirectoryArchiver {
     private Publisher.@Nullable Rereading rereading;
     private boolean reading;
     private boolean publishing;
-    private @Nullable ArchiveLocation place;
+    private @Nullable Farewell farewell;
     private final List<Notice> notices = new ArrayList<>();
 
     DirectoryArchiver(ShardSet shards, Publisher publisher, Lane lane) {
@@ -64,19 +62,13 @@ final class DirectoryArchiver {
         if (!Archiver.leads(directory)) {
             startOver();
         }
-        // The last process may have ended before it had told them.
-        ArchiveLocation left = place == null ? loop.directory.formerArchive() : place;
-        place = loop.directory.archive();
-        ObjectStore former = loop.platform.archive() == null ? null : loop.platform.formerArchive();
-        if (left != null && !left.isSamePlaceAs(place)) {
+        Farewell owed = publisher.farewell();
+        if (owed != null && !owed.equals(farewell)) {
+            farewell = owed;
             notices.clear();
-            long version = loop.directory.version();
-            Id128 order = loop.directory.archiveOrder();
-            if (former != null && directory != null && order != null) {
-                notices.add(new Notice("old", () -> publisher.publishFarewell(former, order, version)));
-                notices.add(new Notice("new",
-                        () -> publisher.publishDirectory().putArrival(order, loop.platform.random())));
-            }
+            notices.add(new Notice("old", owed::give));
+            notices.add(new Notice("new",
+                    () -> publisher.publishDirectory().putArrival(owed.order, loop.platform.random())));
         }
         if (publisher.isReady()) {
             notices.forEach(Notice::giveIfDue);
@@ -99,7 +91,7 @@ final class DirectoryArchiver {
         }
     }
 
-    /** Tells one of its two places of a move. Every member of the directory does, since any may stop first. */
+    /** Tells one of its two places of a move. Every node does, since any may stop first. */
     private final class Notice {
         private final String whose;
         private final Runnable give;

@@ -11,6 +11,7 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.NavigableSet;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Puts in the archive what a restore starts from: the directory, and each shard's certificates. */
@@ -38,6 +39,7 @@ public final class Publisher {
     private @Nullable DirectoryPacks packs;
     private boolean listed;
     private volatile @Nullable Progress progress;
+    private final AtomicReference<@Nullable Farewell> farewell = new AtomicReference<>();
 
     public Publisher(Loop loop, DirectorySync sync) {
         this.loop = loop;
@@ -66,6 +68,11 @@ public final class Publisher {
         Catalog catalog = catalog();
         if (packs == null || !packs.catalog().equals(catalog)) {
             new StoreGate(catalog, loop.directory, new Proofs(loop.directory), _ -> {}).requireSameStart();
+            // What counted here first would be missed by old bundles, if all nodes were lost at that moment.
+            Farewell owed = farewell();
+            if (owed != null) {
+                owed.tryOnce();
+            }
             packs = new DirectoryPacks(catalog);
             listed = false;
             progress = null;
@@ -79,17 +86,32 @@ public final class Publisher {
         return catalog;
     }
 
-    /**
-     * Gives the place that the archive has left the directory through a version that has the move, so that it cannot pass for the whole
-     * archive. It waits for that store, and throws {@link StoreException}.
-     */
-    public void publishFarewell(ObjectStore former, Id128 order, long version) {
+    /** For the place that the archive last left, or null if this node knows of none. From any thread, and it never waits. */
+    public @Nullable Farewell farewell() {
+        ObjectStore former = loop.platform.archive() == null ? null : loop.platform.formerArchive();
+        return former == null
+                ? null
+                : farewell.updateAndGet(last -> last != null && last.former.equals(former) ? last : farewellTo(former));
+    }
+
+    private @Nullable Farewell farewellTo(ObjectStore former) {
+        Id128 order = loop.directory.archiveOrder();
+        long version = loop.directory.version();
+        return order == null ? null : new Farewell(former, order, () -> publishFarewell(former, order, version));
+    }
+
+    /** Gives the old place the directory through a version that has the move. */
+    private void publishFarewell(ObjectStore former, Id128 order, long version) {
+        if (former.list("", "").isEmpty()) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "it holds nothing of this cluster");
+        }
         Catalog left = new Catalog(former, loop.directory.eras().term());
-        left.requireListed();
         // First, so that no part of the later directory is ever there without it.
         left.putFarewell(version, order, loop.platform.random());
-        var _ = new DirectoryPacks(left).publish(genesis, sync.stored().ends().headSet(version, true), this::delta,
-                loop.platform.random());
+        if (new DirectoryPacks(left).publish(genesis, sync.stored().ends().headSet(version, true), this::delta,
+                loop.platform.random()) < version) {
+            throw new StoreException(StoreException.Kind.UNAVAILABLE, "this node has yet to store the order");
+        }
     }
 
     /** Whether the store lists a certificate of a shard past an index. It waits for the store. */

@@ -42,6 +42,12 @@ public final class ArchiveCredentials implements Supplier<S3Keys> {
                 settings.required(SECRET, ArchiveCredentials::word), token.isEmpty() ? null : token);
     }
 
+    /** What {@link #read} reads. */
+    static String text(S3Keys keys) {
+        return ID + " = " + keys.id() + "\n" + SECRET + " = " + keys.secret() + "\n"
+                + (keys.token() == null ? "" : TOKEN + " = " + keys.token() + "\n");
+    }
+
     private static String word(String value) {
         if (!value.matches("\\p{Graph}+")) {
             throw new IllegalArgumentException("it is empty, or has a blank or a character that is not ASCII");

@@ -189,6 +189,11 @@ public record Bundle(Path folder) {
         return folder.resolve("archive-credentials");
     }
 
+    /** The node writes it, while the archive moves away from an S3 server. */
+    public Path formerArchiveCredentials() {
+        return folder.resolve("former-archive-credentials");
+    }
+
     /** Whether the node has learned of its removal, so that it will not start. */
     public boolean isRemoved(Hash cluster, int node) throws IOException {
         return new KnownTrust(keys(), cluster).isRemoved(node);

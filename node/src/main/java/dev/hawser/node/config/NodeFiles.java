@@ -22,7 +22,8 @@ public final class NodeFiles {
         Bundle bundle = config.bundle();
         List<Path> own = new ArrayList<>(List.of(config.file(), bundle.genesisFile(), bundle.firstBoot(),
                 bundle.started(), bundle.starts(), bundle.fingerprint(),
-                bundle.firstOrder(), bundle.seed(), bundle.archiveCredentials(), bundle.folder().resolve("node.log")));
+                bundle.firstOrder(), bundle.seed(), bundle.archiveCredentials(), bundle.formerArchiveCredentials(),
+                bundle.folder().resolve("node.log")));
         own.addAll(filesIn(bundle.keys()));
         own.addAll(filesIn(config.data()));
         own.addAll(List.of(bundle.keys(), config.data(), bundle.folder()));

@@ -99,6 +99,7 @@ public final class AdminOperations {
         RollCalls.register(node, operations);
         new WipeOperations(node.engine(), node.config().data()).register(operations);
         RecoveryArchiveOperations.register(node.engine(), operations);
+        ArchiveMoveOperations.register(node.engine(), operations);
         RecoveryOperations.register(node.engine(), node.config().data(), operations);
         operations.registerForAdmins(AdminClient.STATUS,
                 (credential, _) -> new Reply.Result(admin.status(credential.admin()).encode()), MONITOR);

@@ -322,7 +322,15 @@ public final class Boot implements Platform {
     public @Nullable ObjectStore archive() {
         return engine == null || engine.directory().archive() == null
                 ? null
-                : Objects.requireNonNullElse(machine.ownStore, world.archive);
+                : Objects.requireNonNullElse(machine.ownStore,
+                        world.otherArchives.getOrDefault(engine.directory().archive(), world.archive));
+    }
+
+    @Override
+    public @Nullable ObjectStore formerArchive() {
+        return engine == null || !engine.directory().isArchiveMoving() || world.otherArchives.isEmpty()
+                ? null
+                : world.otherArchives.getOrDefault(engine.directory().formerArchive(), world.archive);
     }
 
     @Override

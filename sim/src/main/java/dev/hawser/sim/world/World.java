@@ -5,6 +5,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.MemoryStore;
+import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.consensus.Replica;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.directory.topology.Topology;
@@ -12,6 +13,7 @@ import dev.hawser.pools.Payer;
 import dev.hawser.pools.Pools;
 import dev.hawser.pools.Reservation;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.restore.Restored;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +56,8 @@ public final class World {
     public long localRetentionBytes;
     /** The store that every node reaches, once the directory names an archive. */
     public final FaultyStore archive;
+    /** Of the places that a script gives a store of their own. The checks look only at {@link #archive}. */
+    public final Map<ArchiveLocation, ObjectStore> otherArchives = new HashMap<>();
     /** How long the last calls to the archive would have taken. */
     long archiveDelayNanos;
 

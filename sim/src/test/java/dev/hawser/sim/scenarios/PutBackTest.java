@@ -14,10 +14,12 @@ import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.engine.NodeReport;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.ForkException;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.testkit.KnownBug;
@@ -237,6 +239,47 @@ class PutBackTest {
             s.recover();
             Archiving.archive(s, archivist, 5);
             putBack.run();
+            KnownBug.shows("it goes on", () -> assertWaits(s, 0));
+            s.endsDown();
+        });
+    }
+
+    /** Orders a move to a copy of the store, and returns as soon as that copy has a certificate of its own. */
+    private static void moveAndCertify(Stage s) {
+        MemoryStore next = new MemoryStore();
+        next.objects().putAll(Archiving.objects(s));
+        ArchiveLocation place = ArchiveLocation.folder("/next");
+        s.world.otherArchives.put(place, next);
+        s.commit();
+        s.endChecks();
+        Boot leader = s.leader(Archiving.members(s)).boot();
+        long certified = new Catalog(next, 0).certificates(0).count();
+        s.operator.order(new Change.SetArchive(place));
+        s.until("the leader hears of it", () -> place.equals(leader.engine().directory().archive()));
+        var _ = leader.engine().archiveFlush(0);
+        s.until("the new place has a certificate", () -> new Catalog(next, 0).certificates(0).count() > certified);
+    }
+
+    @Test
+    void wholeBundlesFromBeforeAMoveWaitThoughAllNodesWereLostInItsFirstSecond() {
+        Archiving.playArchived((s, _) -> {
+            Runnable putBack = copy(s, true);
+            moveAndCertify(s);
+            putBack.run();
+            assertWaits(s, 0);
+            s.endsDown();
+        });
+    }
+
+    /** The same proof covers this. */
+    @Test
+    void andThoughTheOldPlaceWasDownUntilTheyWereLost() {
+        Archiving.playArchived((s, _) -> {
+            Runnable putBack = copy(s, true);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            moveAndCertify(s);
+            putBack.run();
+            s.world.archive.heal();
             KnownBug.shows("it goes on", () -> assertWaits(s, 0));
             s.endsDown();
         });
