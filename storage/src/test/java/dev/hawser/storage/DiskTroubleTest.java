@@ -65,6 +65,17 @@ class DiskTroubleTest {
         assertTrue(state.needsReopening());
     }
 
+    /** The store is closed before it is opened again, and that syncs its log. */
+    @Test
+    void aSyncThatFailsAfterAnotherFaultForbidsTheReopening() {
+        DiskState state = new DiskState(node.disk.mount(), 0, () -> {});
+        state.failUntilReopened("the index is damaged");
+        state.fail(new IOException("Input/output error"));
+        state.failUntilReopened("the index is damaged");
+        assertFalse(state.needsReopening());
+        assertTrue(state.trouble().contains("Input/output error"), state.trouble());
+    }
+
     private void append(int shard) {
         SealedBatch batch = batches.next(shard, last.getOrDefault(shard, Batches.origin(shard)), 600);
         node.store.append(batch);

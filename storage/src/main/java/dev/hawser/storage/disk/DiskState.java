@@ -84,10 +84,10 @@ public final class DiskState {
         }
     }
 
-    /** The first cause is the one that is kept. */
+    /** The first cause is kept, unless a write fails after it: the disk's cache may then have what the disk has not. */
     private void fail(Failure cause) {
         synchronized (this) {
-            if (failure == null) {
+            if (failure == null || (needsReopening() && !cause.endsWhenReopened)) {
                 failure = cause;
             }
         }
