@@ -57,6 +57,7 @@ public final class ReadAhead {
     private final Track.Budget budget;
     private final Scheduler scheduler;
     private boolean sweeping;
+    private long clearings;
 
     /** For a server. */
     public ReadAhead(long bytes) {
@@ -190,7 +191,13 @@ public final class ReadAhead {
 
     /** Drops every page that it holds. */
     public synchronized void clear() {
+        clearings++;
         List.copyOf(tracks.keySet()).forEach(this::forget);
+    }
+
+    /** How often it has been cleared, for others that hold pages and must drop them then too. */
+    public synchronized long clearings() {
+        return clearings;
     }
 
     private void forget(Source source) {

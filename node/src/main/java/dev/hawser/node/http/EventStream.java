@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -42,6 +43,12 @@ final class EventStream implements Response.Chunks {
     /** A reader leaves a node that is cut off only once it is told, so a long wait looks for trouble this often. */
     private static final Duration TROUBLE_LOOK = Duration.ofSeconds(1);
 
+    /** What was fetched before a purge is sent only for so long after its fetch. A reader that keeps up needs less. */
+    static final Duration FRESH = TROUBLE_LOOK.multipliedBy(2);
+
+    /** When the follower was emptied, and how many purges there had been. */
+    private record Taken(long nanos, long purges) {}
+
     private final Follower follower;
     private final FeedLease lease;
     /** A cursor over every shard is larger than most events, so that feed sends one message for a whole page. */
@@ -51,20 +58,27 @@ final class EventStream implements Response.Chunks {
     private final int pageBytes;
     private final ToIntFunction<StoredEvent> framing;
     private final Function<String, CompletableFuture<Reply>> keyCheck;
+    private final LongSupplier purges;
     private final Duration heartbeat;
     private final Executor encoder;
     /** What is left of the last batch, in pieces that each end with a message. */
     private final ArrayDeque<Supplier<CompletableFuture<List<ByteBuffer>>>> unsent = new ArrayDeque<>();
     /** One of the tenants that the last batch tells of. A key that reads several here reads all. */
     private Optional<String> tenant = Optional.empty();
+    private Taken lastTaken;
+    /** What is unsent was fetched after this. */
+    private Taken takenBefore;
     private boolean ended;
     /** No page since the last event, or since the start, has said that there is no more. The proof that there is none may come with no event. */
     private boolean saidMore;
     private boolean saidTrouble;
 
-    /** @param keyCheck is refused once the reader's key can no longer be honoured for a tenant */
+    /**
+     * @param keyCheck is refused once the reader's key can no longer be honoured for a tenant
+     * @param purges rises whenever a purge has this node drop the events that it holds
+     */
     EventStream(Follower follower, FeedLease lease, FeedScope scope, int width, int pageEvents,
-            Function<String, CompletableFuture<Reply>> keyCheck,
+            Function<String, CompletableFuture<Reply>> keyCheck, LongSupplier purges,
             Duration heartbeat, Executor encoder) {
         this.follower = follower;
         this.lease = lease;
@@ -74,6 +88,9 @@ final class EventStream implements Response.Chunks {
         this.pageBytes = Math.max(PIECE_BYTES, CURSORS_A_PAGE * ID_BYTES_A_SHARD * width);
         this.framing = framing(scope, width);
         this.keyCheck = keyCheck;
+        this.purges = purges;
+        lastTaken = new Taken(System.nanoTime(), purges.getAsLong());
+        takenBefore = lastTaken;
         this.heartbeat = heartbeat;
         this.encoder = encoder;
         saidMore = inPages;
@@ -148,6 +165,8 @@ final class EventStream implements Response.Chunks {
     private CompletableFuture<List<ByteBuffer>> nextBatch(Duration left) {
         Duration wait = saidTrouble || left.compareTo(TROUBLE_LOOK) < 0 ? left : TROUBLE_LOOK;
         return follower.nextAsync(wait).thenComposeAsync(batch -> {
+            takenBefore = lastTaken;
+            lastTaken = new Taken(System.nanoTime(), purges.getAsLong());
             saidTrouble = follower.trouble() != null;
             if (batch.isEmpty() && !saidTrouble && !wait.equals(left)) {
                 return nextBatch(left.minus(wait));
@@ -163,8 +182,12 @@ final class EventStream implements Response.Chunks {
         }, encoder);
     }
 
-    /** Events are fetched ahead of a slow reader, so the key that they were fetched with may have been revoked since. */
+    /** Events are fetched ahead of a slow reader, so they may have been purged since, or the key that they were fetched with revoked. */
     private CompletableFuture<List<ByteBuffer>> nextPiece() {
+        if (takenBefore.purges != purges.getAsLong() && System.nanoTime() - takenBefore.nanos > FRESH.toNanos()) {
+            return CompletableFuture.failedFuture(
+                    Problem.of(ErrorCode.UNAVAILABLE, "a purge may have removed events that were fetched ahead"));
+        }
         return unsent.remove().get().thenCompose(piece -> tenant.map(keyCheck).map(check -> check.thenApply(reply -> {
             Problem.expect(Reply.class, reply);
             return piece;

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,13 @@ final class FeedEndpoints {
     private final Backend backend;
     private final Feeds.Sender sender;
     private final HttpLimits limits;
+    private final LongSupplier purges;
 
     FeedEndpoints(Backend backend, HttpLimits limits, ReadAhead ahead) {
         sender = ahead.forCallers(backend::send);
         this.backend = backend;
         this.limits = limits;
+        purges = ahead::clearings;
     }
 
     /** The endpoint of whichever feed a call's path names. */
@@ -90,7 +93,7 @@ final class FeedEndpoints {
             lease.addToEach(EventStream.framing(scope, width));
             return feeds.followAsync(scope, start)
                     .thenApply(follower -> new EventStream(follower, lease, scope, width, pageEvents,
-                            tenant -> backend.send(new Request.Locate(key, tenant)),
+                            tenant -> backend.send(new Request.Locate(key, tenant)), purges,
                             limits.heartbeat(), bulk).response(call.headers(), known == null ? start : null));
         }));
     }

@@ -107,7 +107,7 @@ class FeedLeaseTest {
         FeedScope scope = FeedScope.ofTenant("t");
         try (Follower follower = new Feeds(cutOff, "key", "c", ForkJoinPool.commonPool()).follow(scope, null)) {
             EventStream stream = new EventStream(follower, cutOff, scope, 1, 1, _ -> new CompletableFuture<>(),
-                    Duration.ofDays(1), Runnable::run);
+                    () -> 0, Duration.ofDays(1), Runnable::run);
             assertEquals(": retrying a shard\n\n",
                     StandardCharsets.UTF_8.decode(stream.next().get(1, TimeUnit.MINUTES).getFirst()).toString());
         }

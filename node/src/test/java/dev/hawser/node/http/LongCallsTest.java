@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Event streams and workers' steps while things change under them, over one shard in memory. */
 @Timeout(60)
@@ -79,6 +80,26 @@ class LongCallsTest implements Backend {
         assertTrue(text(stream.next().join()).contains("\"version\":1,"));
         revoked = true;
         assertTrue(text(stream.next().join()).startsWith("event: problem"));
+        stream.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSlowStreamEndsAtAPurgeInsteadOfSendingWhatItHadFetched(boolean purges) throws Exception {
+        events = 200;
+        ReadAhead ahead = new ReadAhead(0);
+        // An earlier one does not count.
+        ahead.clear();
+        Response.Chunks stream = new FeedEndpoints(this, HttpLimits.DEFAULTS, ahead).of(_ -> FeedScope.ofTenant("t"))
+                .serve(call("/v1/tenants/t/feed", "", new AtomicBoolean(true))).join().rest();
+        assertTrue(text(stream.next().join()).contains("\"version\":1,"));
+        if (purges) {
+            ahead.clear();
+        }
+        Thread.sleep(EventStream.FRESH.plusMillis(100));
+        String next = text(stream.next().join());
+        assertTrue(next.startsWith(purges ? ": reconnect: " : "id: "), () -> next.lines().findFirst().orElse(""));
+        assertEquals(purges, stream.next().join().isEmpty());
         stream.close();
     }
 
