@@ -20,7 +20,7 @@ If it were wrongly set, something that waits would be woken late.
 
 - After every turn of every node, the simulator requires that a steady or resting row belongs to a replica in which nothing waits (`SteadyRows`).
 - `SteadyRowsTest` runs 24 seeds twice, once with every steady bit cleared after each turn. Every frame must be the same.
-- Ten planted bugs, named `row-*`, are caught. An eleventh, a row that stays steady in a new role, survived 100 seeds. We believe that every change of role also stirs the row in another way, and dropped it.
+- Ten planted bugs, named `row-*`, are caught. An eleventh, a row that stays steady in a new role, survived 100 seeds, since most changes of role come with a message, which stirs the row too. Closing a replica does not, and `RestingRowsTest` now catches it there.
 
 ## What each change gained
 

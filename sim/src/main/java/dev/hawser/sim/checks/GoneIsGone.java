@@ -69,11 +69,15 @@ public final class GoneIsGone extends Check {
     /** Just after a purge of a sound cluster, no member may have any of these, whatever it says of itself. */
     public static void searchEveryMember(World world, Set<String> removed) {
         ((MemoryStore) world.archive.faultless()).objects().forEach((name, bytes) -> requireNone(removed, name, bytes));
+        members(world).forEach(boot -> boot.machine.disk.names().forEach(
+                name -> requireNone(removed, boot.machine + "'s " + name, boot.machine.disk.contents(name))));
+    }
+
+    /** No purge reaches a removed node, which may be half-way through one. */
+    private static List<Boot> members(World world) {
         Topology topology = world.history.directory().topology();
-        world.network.running().stream()
-                .filter(boot -> topology.hasNode(boot.node()) && !topology.node(boot.node()).removed())
-                .forEach(boot -> boot.machine.disk.names().forEach(
-                        name -> requireNone(removed, boot.machine + "'s " + name, boot.machine.disk.contents(name))));
+        return world.network.running().stream()
+                .filter(boot -> topology.hasNode(boot.node()) && !topology.node(boot.node()).removed()).toList();
     }
 
     /** The same as {@link #searchAgain} for the log that ends with this entry. */
@@ -95,7 +99,7 @@ public final class GoneIsGone extends Check {
         world.reach(Landmark.GONE);
         Set<String> removed = removedMarkers(last, gone.swept());
         ((MemoryStore) world.archive.faultless()).objects().forEach((name, bytes) -> requireNone(removed, name, bytes));
-        for (Boot boot : world.network.running()) {
+        for (Boot boot : members(world)) {
             Trims trims = boot.store().trims();
             StoredBase own = trims.base(last.entry.shard());
             if (trims.goneThrough(last.entry.shard()) >= gone.swept()

@@ -124,7 +124,7 @@ final class OnlyOrderedIsRemoved extends Check {
 
     private boolean isTimely(int shard, Ruling ruling) {
         if (ruling instanceof Lapse lapse) {
-            return world.shape.skewed() || hasPassed(shard, lapse);
+            return hasPassed(shard, lapse);
         } else if (clocksHaveFailed) {
             return true;
         } else if (ruling instanceof TimeMark mark) {
@@ -143,7 +143,8 @@ final class OnlyOrderedIsRemoved extends Check {
         return lapse.after() == 0
                 || (history.log(shard).get((int) lapse.after() - 1).entry.body() instanceof RulingEntry entry
                         && entry.ruling() instanceof Lapse before && wasCommittedBy(shard, lapse.after(),
-                                world.trueMillis() - (lapse.millis() - before.millis())));
+                                world.trueMillis()
+                                        - (long) ((lapse.millis() - before.millis()) / world.shape.fastestClock())));
     }
 
     private boolean wasCommittedBy(int shard, long index, long millis) {

@@ -70,7 +70,6 @@ public final class Disasters {
     private final Ledgers ledgers;
     private final OneHistory check;
     private final List<Machine> members;
-    private final SafeToStop safeToStop;
     /** Those that the members hold. */
     private final List<Integer> shards;
     private final List<LostDisk> lostDisks = new ArrayList<>();
@@ -94,7 +93,6 @@ public final class Disasters {
         ledgers = new Ledgers(world, operator);
         check = new OneHistory(world);
         members = List.copyOf(world.machines().subList(0, world.shape.replicas()));
-        safeToStop = new SafeToStop(world, members.stream().map(machine -> machine.node).toList());
         shards = IntStream.range(world.shape.nodes() > members.size() ? 0 : DIRECTORY, world.shape.shards()).boxed()
                 .toList();
     }
@@ -171,12 +169,16 @@ public final class Disasters {
                 default -> dice.shuffled(lostDisks).stream().limit(dice.among(1, 2)).forEach(this::replaceDisk);
             }
             ledgers.run(dice.spread(10 * MILLI, 5 * SECOND));
-            safeToStop.check(shards.stream().flatMap(this::serving)
+            checkSafeToStop(shards.stream().flatMap(this::serving)
                     .flatMap(leader -> Stream.ofNullable(committed(leader))).toList());
         }
         nemesis.stop();
         world.unwatch(nemesis);
         world.archive.heal();
+    }
+
+    private void checkSafeToStop(List<Fact> needed) {
+        new SafeToStop(world).check(members.stream().map(machine -> machine.node).toList(), needed);
     }
 
     /** A directory that may itself be rewound gets only orders whose loss needs no mending. */
@@ -433,7 +435,7 @@ public final class Disasters {
             if (nodes == null && !records.isEmpty()) {
                 vouchIfAdvised(shard);
             } else if (record != null && !stumbles) {
-                safeToStop.check(survived);
+                checkSafeToStop(survived);
             }
             if (stumbles && dice.oneIn(2)) {
                 world.scheduler.run(dice.spread(MILLI, SECOND));

@@ -34,6 +34,7 @@ import dev.hawser.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -170,6 +171,17 @@ public final class Operator {
                 order(new Change.SetFrozen(tenant, false));
             }));
         }
+    }
+
+    /** By force only if the command's own check does not allow it. */
+    void remove(int node, Consumer<Outcome> then) {
+        waiting++;
+        new SafeToStop(world).lookMeanwhile(status -> {
+            waiting--;
+            order(List.of(status != null && status.shardsNeeding(Set.of(node)).isEmpty()
+                    ? new Change.RemoveNode(node, status.directory().version())
+                    : Change.RemoveNode.byForce(node)), then);
+        });
     }
 
     public void move(int shard, List<Integer> voters) {

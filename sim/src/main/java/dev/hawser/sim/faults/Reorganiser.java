@@ -95,7 +95,11 @@ final class Reorganiser {
         Machine rival = world.machine(dice.shuffled(active.stream().filter(this::isKnown).toList()).getFirst());
         if (dice.oneIn(2) || !budget.mayLose(rival) || !leaving.add(rival.node)) {
             budget.markRemoved(machine);
-            operator.order(Change.RemoveNode.byForce(machine.node));
+            operator.remove(machine.node, outcome -> {
+                if (outcome.refusal() != null) {
+                    spare(machine);
+                }
+            });
         } else {
             removeOneOf(List.of(machine, rival));
         }
@@ -109,8 +113,7 @@ final class Reorganiser {
             budget.markRemoved(machine);
             operator.order(List.of(new Change.RemoveNode(machine.node, checkedAt)), outcome -> {
                 if (outcome.refusal() != null) {
-                    budget.markSpared(machine);
-                    leaving.remove(machine.node);
+                    spare(machine);
                 } else if (removed.add(machine) && removed.size() > 1) {
                     throw new Violation("one removal at a time", machines + " were removed on the same check");
                 }
@@ -135,8 +138,7 @@ final class Reorganiser {
                 if (outcome.refusal() == null) {
                     applied.add(change);
                 } else if (change.equals(removal)) {
-                    budget.markSpared(machine);
-                    leaving.remove(machine.node);
+                    spare(machine);
                 } else {
                     leaving.remove(drained);
                 }
@@ -146,6 +148,11 @@ final class Reorganiser {
                 }
             });
         }
+    }
+
+    private void spare(Machine machine) {
+        budget.markSpared(machine);
+        leaving.remove(machine.node);
     }
 
     /** With no node to take its seats, the node's shards shrink. */

@@ -66,8 +66,12 @@ public final class StoreForger {
             return;
         }
         world.trace(() -> "the store gets a forgery of shard " + shard + " by " + thief);
-        if (shard != Shards.DIRECTORY && dice.oneIn(2)) {
-            certificate(shard, thief, dice.oneIn(2));
+        if (dice.oneIn(2)) {
+            if (shard == Shards.DIRECTORY) {
+                delta(thief, dice.oneIn(2));
+            } else {
+                certificate(shard, thief, dice.oneIn(2));
+            }
         } else if (shard != Shards.DIRECTORY || thief != Thief.RETIRED) {
             // A retired authority's record of the directory looks like an honest put-back, so the operator must choose.
             recovery(shard, thief);

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -35,7 +36,27 @@ public record Survey(World world) {
     /** Any other node is silent, and so is one that answers too late. Removed nodes count for nothing. At least one must be given. */
     public ClusterStatus look(List<Boot> inReach) {
         List<Boot> nodes = List.copyOf(inReach);
-        Map<Integer, NodeReport> given = ask(nodes, Engine::report, PATIENCE);
+        return status(nodes, ask(nodes, Engine::report, PATIENCE));
+    }
+
+    /**
+     * The same with no wait, for a fault that strikes while time passes. Each node must run once at most.
+     *
+     * @param reporting is told of each node as it answers
+     */
+    void lookMeanwhile(Consumer<Boot> reporting, Consumer<ClusterStatus> then) {
+        List<Boot> nodes = List.copyOf(world.network.running());
+        Map<Integer, NodeReport> given = new TreeMap<>();
+        CompletableFuture<?> all = CompletableFuture
+                .allOf(nodes.stream().map(boot -> boot.engine().report().thenAccept(report -> {
+                    given.put(boot.node(), report);
+                    reporting.accept(boot);
+                })).toArray(CompletableFuture<?>[]::new)).exceptionally(_ -> null);
+        world.scheduler.after(PATIENCE, () -> all.complete(null));
+        var _ = all.thenRun(() -> world.scheduler.after(0, () -> then.accept(status(nodes, given))));
+    }
+
+    private static ClusterStatus status(List<Boot> nodes, Map<Integer, NodeReport> given) {
         List<Boot> answering = nodes.stream().filter(boot -> given.containsKey(boot.node())).toList();
         Directory best = bestDirectory(answering.isEmpty() ? nodes : answering);
         Map<Integer, NodeStatus> reports = answering.stream()

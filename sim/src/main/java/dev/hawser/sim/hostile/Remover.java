@@ -18,9 +18,11 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EventsBody;
 import dev.hawser.protocol.log.Hold;
+import dev.hawser.protocol.log.Lapse;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
 import dev.hawser.protocol.log.Rulings;
+import dev.hawser.protocol.log.Stopwatch;
 import dev.hawser.protocol.log.TimeMark;
 import dev.hawser.sim.checks.GoneIsGone;
 import dev.hawser.sim.faults.Operator;
@@ -213,8 +215,14 @@ public final class Remover {
         for (Boot leader : world.network.running()) {
             Replica replica = leader.engine().replica(shard);
             if (replica != null && replica.leads()) {
+                Stopwatch watch = leader.store().rulings(shard).stopwatch();
+                Ruling lie = dice.oneIn(4)
+                        ? dice.pick(List.of(new Lapse(watch.times().lastIndex(), last, watch.millis() + 60_000),
+                                new Lapse(watch.times().lastIndex(), last + 1000, watch.millis()),
+                                new Lapse(last + 1000, last, watch.millis())))
+                        : dice.pick(lies);
                 byte[] frame = new Forger(world).frame(new Message.ApprovalRequest(shard, replica.term(),
-                        replica.log().committedControlIndex(), dice.pick(lies), erase.order()));
+                        replica.log().committedControlIndex(), lie, erase.order()));
                 Peer from = new Peer(leader.node(), leader.machine.signer().keyCertificate().rank());
                 world.network.running().stream()
                         .filter(boot -> boot.node() != from.node() && boot.engine().replica(shard) != null)

@@ -43,6 +43,11 @@ public record Shape(int nodes, int replicas, int shards, long linkNanos, long sy
                 dice.oneIn(2), dice.among(0, 0, 3, 10, 30, 100_000));
     }
 
+    /** As a multiple of true speed. */
+    public double fastestClock() {
+        return skewed ? 1.33 : 1;
+    }
+
     public Shape withLeaderRate(long rate) {
         return new Shape(nodes, replicas, shards, linkNanos, syncNanos, roomFrames, repairGraceMillis, skewed, busy,
                 guardedLinks, rate);

@@ -5,8 +5,11 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.consensus.Row;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.world.Machine;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** A replica's timers may pass their turns only while they have nothing to mend. */
@@ -27,6 +30,21 @@ class RestingRowsTest {
             s.run(10 * MILLI);
             assertTrue(allRest(s));
             assertTrue(s.nodes.stream().allMatch(node -> s.replica(node).row().isSteady()));
+        });
+    }
+
+    /** No message tells of this change of role, so nothing else stirs the row. */
+    @Test
+    void aReplicaThatIsClosedIsNeitherSteadyNorAtRest() {
+        Stage.play(s -> {
+            s.run(2 * SECOND);
+            s.commit(s.a);
+            s.run(10 * MILLI);
+            Row row = s.replica(s.b).row();
+            assertTrue(row.isSteady());
+            s.until("B halts", s.b.boot().engine().recover(steps -> steps.halt(1, Set.of(0)))::isDone);
+            assertFalse(row.isSteady() || row.isAtRest());
+            s.until("B goes on", s.b.boot().engine().recover(steps -> steps.found(1, List.of()))::isDone);
         });
     }
 

@@ -1,0 +1,88 @@
+package dev.hawser.sim.scenarios;
+
+import static dev.hawser.sim.scenarios.Stage.STREAM;
+import static dev.hawser.sim.scenarios.Stage.assertRefused;
+import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.hawser.admin.ClusterStatus;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
+import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.faults.Survey;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.testkit.KnownBug;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Recoveries beside erasures and purges that leave a shard down. */
+class StalledRecoveriesTest {
+    private static Salvager heedingTheArchive(Stage s) {
+        return new Salvager(s.world, s.operator).heeding(new Catalog(s.world.archive, 0));
+    }
+
+    /** C gets a disk from before it, and those of A and B are lost. */
+    private static void loseAfter(Stage s, Runnable removal) {
+        s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+        s.recover();
+        s.run(2 * SECOND);
+        Runnable putBack = s.c.copyWithBundle();
+        removal.run();
+        s.endChecks();
+        s.endsDown();
+        putBack.run();
+        List.of(s.a, s.b).forEach(Machine::wipe);
+    }
+
+    /** A must not join meanwhile, since it would not know of them. But without it the restarted founder never counts. */
+    @Test
+    void aFounderThatRestartsBeforeTheKeptErasuresNeedsASecondRecovery() {
+        Archiving.playArchived((s, _) -> {
+            loseAfter(s, () -> new Removing(s).erase(STREAM));
+            List.of(s.b, s.c).forEach(Machine::start);
+            s.run(5 * SECOND);
+            Stage.Dam approvals = s.dam(Message.Approval.class, s.a, s.b, s.c);
+            assertNotNull(heedingTheArchive(s).recover(0));
+            s.run(5 * SECOND);
+            s.b.kill();
+            approvals.remove();
+            List.of(s.a, s.b).forEach(Machine::start);
+            s.run(60 * SECOND);
+            ClusterStatus status = new Survey(s.world).look();
+            KnownBug.shows("the shard needs another recovery",
+                    () -> assertFalse(status.needsRecovery(status.shard(0)), "the shard needs another recovery"));
+
+            assertNotNull(heedingTheArchive(s).recover(0));
+            s.run(10 * SECOND);
+            List.of(s.a, s.b, s.c).forEach(node -> assertRefused(s.ask(node, s.newRead(null)), ErrorCode.ERASED));
+        });
+    }
+
+    /** The purge has deleted what that history's next volume needs, so only a restore mends it. */
+    @Test
+    void aHistoryThatWentOnWithoutAPurgeIsStillFromBeforeIt() {
+        Archiving.playArchived((s, _) -> {
+            loseAfter(s, () -> {
+                new Removing(s).erase(STREAM);
+                assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            });
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            assertNull(heedingTheArchive(s).recover(0));
+            // As with `--without-archive` while the store is down.
+            assertNotNull(new Salvager(s.world, s.operator).recover(0));
+            IntStream.range(0, 40).forEach(_ -> Archiving.commit(s, s.newAppend()));
+
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            assertNull(heedingTheArchive(s).recover(0));
+            assertNotNull(new Salvager(s.world, s.operator).recover(0), "only the archive refuses it");
+        });
+    }
+}
