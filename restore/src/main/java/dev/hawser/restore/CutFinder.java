@@ -184,9 +184,8 @@ public final class CutFinder {
             ShardObjects objects = certificates.objects;
             Base base = certificates.base(certificate);
             String name = objects.baseName(base.digest());
-            long floor = certificates.floor();
-            if (base.end().index() > floor && archived.catalog().era() != 0
-                    && !directory.opensEra(shard, certificates.positionAt(base, floor + 1))) {
+            if (base.end().index() > certificates.floor() && archived.catalog().era() != 0
+                    && !certificates.isOfThisEra(certificate, base)) {
                 throw StoreException.wrong(name, "it is of another restore");
             }
             if (purge != null && purge.isAfter(base)) {

@@ -1,5 +1,6 @@
 package dev.hawser.restore;
 
+import dev.hawser.api.KeyRank;
 import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.Fetch;
@@ -11,6 +12,7 @@ import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Directory;
+import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
@@ -131,7 +133,28 @@ final class ShardCertificates {
         return position.index() <= base.end().index() && positionAt(base, position.index()).equals(position);
     }
 
-    LogPosition positionAt(Base base, long index) {
+    /**
+     * Whether a base past the floor has the entry that opened the era. If damage hides that entry, keys in force are as good a proof, provided
+     * that the era has an authority of its own. Without one, another restore's nodes could have the same keys' ranks.
+     */
+    boolean isOfThisEra(ArchiveCertificate certificate, Base base) {
+        try {
+            return directory.opensEra(shard, positionAt(base, floor() + 1));
+        } catch (StoreException failure) {
+            if (failure.isDamage() && hasOwnAuthority() && isInForce(certificate)) {
+                return true;
+            }
+            throw failure;
+        }
+    }
+
+    private boolean hasOwnAuthority() {
+        List<AuthorityKey> authorities = directory.topology().authorities();
+        int mark = KeyRank.authority(directory.eras().keyFloor()) + 1;
+        return authorities.size() > mark + 1 && authorities.get(mark + 1).isOfEraAfter(authorities.get(mark).key());
+    }
+
+    private LogPosition positionAt(Base base, long index) {
         return Fetch.patiently(() -> log(base).slot(index).position());
     }
 

@@ -202,11 +202,45 @@ final class OldCluster {
                 next.position().hash(), control(Shards.DIRECTORY));
         CheckpointBody body = new CheckpointBody(Shards.DIRECTORY, entry.position(),
                 next.settledGeneration(Shards.DIRECTORY));
-        SigningKey heir = EraFounder.newestAuthority(next, List.of(authority));
-        List<Seal> seals = next.topology().placement(Shards.DIRECTORY).current().stream()
-                .map(node -> enrolled(heir, node, next.keyFloor(node)).seal(body.digest(cluster))).toList();
+        List<Seal> seals = seals(next, Shards.DIRECTORY, body.digest(cluster));
         new Catalog(memory, next.eras().term()).putDirectory(entry.index(), entry.index(),
                 List.of(Restored.encode(new Delta(List.of(entry), new Checkpoint(body, seals)))), random);
+    }
+
+    private List<Seal> seals(Directory restored, int shard, Hash statement) {
+        SigningKey heir = EraFounder.newestAuthority(restored, List.of(authority));
+        return restored.topology().placement(shard).current().stream()
+                .map(node -> enrolled(heir, node, restored.keyFloor(node)).seal(statement)).toList();
+    }
+
+    /** A restored shard archives two volumes of one control entry each. The first is the one that opens the era. */
+    List<Base> archive(Restored restored, int shard) {
+        ShardObjects objects = new ShardObjects(memory, cluster, shard);
+        Directory next = restored.directory();
+        Entry opening = restored.openings().get(shard).first();
+        Base previous = restored.cuts().get(shard).certified().base();
+        List<Base> bases = new ArrayList<>();
+        for (Entry entry : List.of(opening, new Entry(cluster, shard, opening.position().term(), opening.index() + 1,
+                opening.hash(), opening.body()))) {
+            Base base = upload(objects, previous, List.of(entry));
+            ArchiveStatement statement = new ArchiveStatement(shard, next.settledGeneration(shard), base.previous(),
+                    base.end(), base.digest());
+            new Catalog(memory, next.eras().term())
+                    .put(new ArchiveCertificate(statement, seals(next, shard, statement.digest(cluster))), random);
+            bases.add(base);
+            previous = base;
+        }
+        return bases;
+    }
+
+    private Base upload(ShardObjects objects, Base previous, List<Entry> entries) {
+        // As in a cluster that was upgraded after its first volume.
+        Volume volume = Volume.empty(previous != null, new VolumeBuffer());
+        for (Entry entry : entries) {
+            volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
+        }
+        return BaseBuilder.writing(objects, previous, volume.upload(objects, random.nextLong()),
+                new Recipe(false, true), (_, _) -> true, new VolumeBuffer()).build();
     }
 
     String volumeOf(Base base) {
@@ -241,13 +275,7 @@ final class OldCluster {
                             new UnsequencedAppend(new Id128(7, 7), "acme", stream, Id128.random(random),
                                     List.of(Event.binary("e" + control.index(), "", new byte[9])))))
                             .toList()));
-            // As in a cluster that was upgraded after its first volume.
-            Volume volume = Volume.empty(previous != null, new VolumeBuffer());
-            for (Entry entry : quiet ? List.of(control) : List.of(control, event)) {
-                volume.add(new SealedBatch(List.of(entry), signer(1, keyEpoch).seal(entry.hash())));
-            }
-            Base base = BaseBuilder.writing(objects, previous, volume.upload(objects, random.nextLong()),
-                    new Recipe(false, true), (_, _) -> true, new VolumeBuffer()).build();
+            Base base = upload(objects, previous, quiet ? List.of(control) : List.of(control, event));
             ArchiveStatement statement = new ArchiveStatement(shard, generation, base.previous(), base.end(),
                     base.digest());
             catalog.put(new ArchiveCertificate(statement, seals(statement.digest(cluster))), random);

@@ -26,6 +26,8 @@ import dev.hawser.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -86,6 +88,27 @@ class RestoreTest {
         List<Base> bases = old.archive(0, null, 5);
         store.hide(old.volumeOf(bases.get(1))::equals);
         assertEquals(bases.getLast().end(), finder(false).find(0).end());
+    }
+
+    @Test
+    void soDoesItIfTheDamageHidesWhereTheEraBegins() {
+        old.archive(0, null, 2);
+        List<Base> bases = old.archive(restore(directory(), 3), 0);
+        store.hide(old.volumeOf(bases.getFirst())::equals);
+        Cut cut = finder(false).find(0);
+        assertEquals(bases.getLast().end(), cut.end());
+        assertNull(cut.damage());
+    }
+
+    @Test
+    void butNotOnTheWordOfKeysThatAreRetired() {
+        Base kept = old.archive(0, null, 2).getLast();
+        List<Base> bases = old.archive(restore(directory(), 3), 0);
+        store.hide(old.volumeOf(bases.getFirst())::equals);
+        Directory era = directory().directory();
+        Retirements all = new Retirements(0, 0, era.topology().members().stream()
+                .collect(Collectors.toMap(NodeEntry::id, node -> era.keyFloor(node.id()) + 1)), Map.of(), Map.of(), 0);
+        assertEquals(kept.end(), new CutFinder(directory(), all, HistoryChoice.NONE, false, _ -> {}).find(0).end());
     }
 
     @Test
