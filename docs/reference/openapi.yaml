@@ -917,4 +917,5 @@ components:
         conflicts: {type: array, items: {$ref: '#/components/schemas/Conflict'}, description: Every failed check of an atomic append.}
         first_kept: {$ref: '#/components/schemas/Version'}
         served_by: {type: integer, description: 'The node that found no event with that id.'}
+        history: {type: integer, format: int64, description: 'The shard''s, if an append''s header Hawser-History named another.'}
         line: {type: integer, description: The line at which an import stopped.}

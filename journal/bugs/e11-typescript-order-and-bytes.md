@@ -19,11 +19,11 @@ A model tester of these fixes found both. Each test was seen to fail without its
 - **After a recovery, the kept append overtook the caller's repeats** of the lost events, and left `e1 e2 e6 e3 e4 e5`. `Doubts` now sends it at the version of the client's last success on
   that stream, and gives it up if the stream has become shorter. If the stream is longer, a read with that success's token decides (`outcomes.test.js`). The Java client keeps no
   append, and so has no such mistake.
-  It still goes first if the client remembers no success on the stream, or if others have refilled the stream and the credential cannot read. `outcomes.test.js` expects that.
-  **No later step of the client can prevent that order.** The append has no expected version, and its first try may still be on its way. If that arrives just after the recovery, it is stored ahead of the repeats, whatever the client does later,
-  and the node cannot tell it from a new append, which it must take. Giving the append up would not remove that order, and would let a late try land behind later appends, against the order of calls.
-  Only a condition in the first try can. An expected version is one. The guard that imports have would be another, as a second reader pointed out: HTTPS appends would have to take it, and the client would
-  ask for each shard's history before its first append. That is not built, and needs no stored format.
+- **It still went first if the client remembered no success,** or could not read. A first proof said that nothing could help, and a second reader broke it: the first try can carry a condition. Each append now names its shard's history in a header, which earlier nodes ignore.
+  The client guesses it, and a refusal gives the right one. An unknown append is sent again only with the name that it had, so the leader refuses it after a recovery, and any late try with it (`outcomes.test.js`, `ImportAndListTest.anAppendOrABatchThatNamesAnotherHistoryIsRefusedWithTheRightName`).
+  A wrong guess costs a round trip and a place in a batch. That happens once for a tenant, and for about half of the new streams of one whose shards are in two histories.
+  Asking first was rejected, since it costs that for every new stream. So was the importers' guard, which differs for each shard after a power cut.
+  Below level 5, and until a put-back's command has run, only the token tells. An append whose call is still under way at a recovery goes on in the new history, as one that is called just after it must.
 - **An exported event of about 1 MiB of indented JSON did not import,** since `data_text` doubled its line. Above 256 KiB the line has `data_spacing` instead, which is half the data's
   size (`ImportAndListTest.aPrintedLineImportsExactlyHoweverLargeOrPaddedItIs`). Longer lines would not have helped HTTPS, and compression would let a small body fill a node's heap.
   A space at either end of a value is kept too.

@@ -1,4 +1,4 @@
-import type { Appended } from './batches.js';
+import type { Appended, Guard } from './batches.js';
 import { Doubts, type Target } from './doubts.js';
 import { HawserError, isRetryable, OutcomeUnknownError } from './errors.js';
 import { Gatherer, MOST_CHARACTERS, MOST_EVENTS } from './gatherer.js';
@@ -39,17 +39,18 @@ export class Appends {
     if (this.#doubts.events(key)) await this.#settleDoubt(key, target, queue);
     while (queue.length > 0) {
       const sent = queue.splice(0, sharing(queue));
+      const guard = this.#doubts.guard(key, target);
       try {
-        const result = await this.#send(target, sent);
-        this.#doubts.succeeded(key, result);
-        for (const stored of settle(sent, result)) this.#askForResult(target, stored);
+        const result = await this.#send(target, sent, guard);
+        this.#doubts.succeeded(key, target, result, guard);
+        for (const stored of settle(sent, result)) this.#askForResult(target, stored, { ...guard });
       } catch (error) {
         if (sent.length > 1 && !isRetryable(error))
           queue.unshift(...sent.map((append) => ({ ...append, alone: true })));
         else for (const append of sent) append.reject(error);
         // A later append ends the chances of one that expects a version.
         if (error instanceof OutcomeUnknownError && sent[0]?.expectedVersion === undefined)
-          this.#doubts.add(key, eventsOf(sent));
+          this.#doubts.add(key, eventsOf(sent), guard);
         // It may be repeated, or may still commit, and must not land behind those that were called after it.
         if (isRetryable(error)) holdBack(queue, error);
       }
@@ -71,15 +72,15 @@ export class Appends {
   }
 
   /** Its events are stored, perhaps by this client, so it needs no turn and can no longer fail definitely. */
-  #askForResult(target: Target, append: Waiting): void {
-    this.#send(target, [append]).then(append.resolve, (error: unknown) => {
+  #askForResult(target: Target, append: Waiting, guard: Guard): void {
+    this.#send(target, [append], guard).then(append.resolve, (error: unknown) => {
       append.reject(asUnknown(error));
     });
   }
 
-  #send({ tenant, stream }: Target, appends: Waiting[]): Promise<Appended> {
+  #send({ tenant, stream }: Target, appends: Waiting[], guard: Guard): Promise<Appended> {
     const events = eventsOf(appends);
-    return this.#gatherer.send(tenant, { stream, events, expectedVersion: appends[0]?.expectedVersion });
+    return this.#gatherer.send(tenant, { stream, events, expectedVersion: appends[0]?.expectedVersion, guard });
   }
 }
 

@@ -1,4 +1,4 @@
-import { HawserError, OutcomeUnknownError, VersionConflictError } from './errors.js';
+import { HawserError, OtherHistoryError, OutcomeUnknownError, VersionConflictError } from './errors.js';
 import type { Cluster } from './net/cluster.js';
 import { problemOf } from './net/problems.js';
 import type { EarlierTry } from './net/request.js';
@@ -15,11 +15,20 @@ export interface Appended {
   written: number;
 }
 
+/** The history of its shard that an append's tries name. Each restore or recovery begins another, and refuses them. */
+export interface Guard {
+  history: number;
+  /** Whether a refusal is final. Otherwise the append goes on in the history that it gives. */
+  fixed?: boolean;
+}
+
 /** One stream's append, with its events encoded. */
 export interface Item {
   stream: string;
   events: string[];
   expectedVersion: number | undefined;
+  /** The same history for all of a batch. */
+  guard?: Guard;
 }
 
 type Result = Appended & { status: number };
@@ -32,12 +41,26 @@ export function bodyOf(items: Item[]): string {
   return `{"appends":[${items.map((item) => `{"stream":${JSON.stringify(item.stream)},${fields(item)}}`).join()}]}`;
 }
 
-export function sendOne(cluster: Cluster, tenant: string, item: Item, earlier?: EarlierTry): Promise<Appended> {
+export async function sendOne(cluster: Cluster, tenant: string, item: Item, earlier?: EarlierTry): Promise<Appended> {
+  const began = earlier?.began ?? performance.now();
+  try {
+    return await sendInItsHistory(cluster, tenant, item, earlier);
+  } catch (error) {
+    const inDoubt = error instanceof OutcomeUnknownError;
+    const refusal = inDoubt ? error.cause : error;
+    if (!(refusal instanceof OtherHistoryError) || !item.guard || item.guard.fixed) throw error;
+    item.guard.history = refusal.history;
+    return sendOne(cluster, tenant, item, { began, inDoubt });
+  }
+}
+
+function sendInItsHistory(cluster: Cluster, tenant: string, item: Item, earlier?: EarlierTry): Promise<Appended> {
   return cluster.json<Appended>({
     method: 'POST',
     path: `${streamPath(tenant, item.stream)}/events`,
     body: `{${fields(item)}}`,
     appendsTo: tenant,
+    history: item.guard?.history,
     earlier,
     provesUnwritten: (refusal) =>
       refusal.code === 'id_conflict' ||
@@ -56,6 +79,7 @@ export async function sendBatch(cluster: Cluster, tenant: string, items: Item[])
     path: `${tenantPath(tenant)}/batch`,
     body: bodyOf(items),
     appendsTo: tenant,
+    history: items[0]?.guard?.history,
   });
   const { results } = JSON.parse(reply.body as string) as { results: (Result | undefined)[] };
   const open = new Map<string, Promise<Appended>>();

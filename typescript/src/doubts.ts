@@ -1,5 +1,5 @@
-import type { Appended } from './batches.js';
-import { HawserError, VersionConflictError } from './errors.js';
+import type { Appended, Guard } from './batches.js';
+import { HawserError, OtherHistoryError, VersionConflictError } from './errors.js';
 import type { Gatherer } from './gatherer.js';
 import type { Cluster } from './net/cluster.js';
 import { query, streamPath } from './paths.js';
@@ -9,12 +9,21 @@ export interface Target {
   stream: string;
 }
 
-/** A request that ended as unknown, and this client's last success on its stream. */
-interface Doubt {
-  events: string[];
-  after: Appended | undefined;
+interface Success {
+  version: number;
+  token: string;
+  history: number;
 }
 
+/** A request that ended as unknown, the history that it named, and this client's last success on its stream. */
+interface Doubt {
+  events: string[];
+  history: number;
+  after: Success | undefined;
+}
+
+/** The history of a shard that has had no restore or recovery. */
+const ORIGINAL = 1;
 /** Refusals that every try of the same request gets, whenever it arrives. */
 const FINAL = ['id_conflict', 'erased', 'bad_request', 'too_large'];
 /** At least so many streams' last successes are kept, and at most twice as many. */
@@ -22,32 +31,44 @@ const REMEMBERED_STREAMS = 50_000;
 
 /**
  * Keeps the appends that ended as unknown. One may still be on its way, so it is sent again before its stream's next:
- * once it is stored, a late try is only a duplicate. If a recovery has lost what came before it, it is given up instead,
- * or it would overtake the caller's repeats of those.
+ * once it is stored, a late try is only a duplicate. After a recovery it is given up instead, or it would overtake the
+ * caller's repeats of what was lost. Its history shows that, and also stops a late try. Below level 5, and until a
+ * put-back's command has run, only the loss of the last success does.
  */
 export class Doubts {
   readonly #cluster: Cluster;
   readonly #gatherer: Gatherer;
   readonly #open = new Map<string, Doubt>();
-  #recent = new Map<string, Appended>();
-  #older = new Map<string, Appended>();
+  #recent = new Map<string, Success>();
+  #older = new Map<string, Success>();
+  /** By tenant, the history of the last success on any stream, unless that is the original. */
+  readonly #recovered = new Map<string, number>();
 
   constructor(cluster: Cluster, gatherer: Gatherer) {
     this.#cluster = cluster;
     this.#gatherer = gatherer;
   }
 
-  succeeded(key: string, result: Appended): void {
-    if (result.duplicate && result.version <= (this.#last(key)?.version ?? 0)) return;
+  /** For a stream's next append. A wrong guess costs one refusal. */
+  guard(key: string, { tenant }: Target): Guard {
+    return { history: this.#last(key)?.history ?? this.#recovered.get(tenant) ?? ORIGINAL };
+  }
+
+  succeeded(key: string, { tenant }: Target, { version, token, duplicate }: Appended, { history }: Guard): void {
+    if (this.#recovered.size === REMEMBERED_STREAMS) this.#recovered.clear();
+    if (history === ORIGINAL) this.#recovered.delete(tenant);
+    else this.#recovered.set(tenant, history);
+    const last = this.#last(key);
+    if (duplicate && history === last?.history && version <= last.version) return;
     if (this.#recent.size === REMEMBERED_STREAMS) {
       this.#older = this.#recent;
       this.#recent = new Map();
     }
-    this.#recent.set(key, result);
+    this.#recent.set(key, { version, token, history });
   }
 
-  add(key: string, events: string[]): void {
-    this.#open.set(key, { events, after: this.#last(key) });
+  add(key: string, events: string[], { history }: Guard): void {
+    this.#open.set(key, { events, history, after: this.#last(key) });
   }
 
   events(key: string): string[] | undefined {
@@ -60,14 +81,21 @@ export class Doubts {
     try {
       if (doubt) await this.#sendAgain(key, target, doubt);
     } catch (error) {
-      if (!(error instanceof HawserError && FINAL.includes(error.code))) throw error;
+      if (!isFinal(error)) throw error;
     }
     this.#open.delete(key);
   }
 
-  async #sendAgain(key: string, target: Target, { events, after }: Doubt): Promise<void> {
+  async #sendAgain(key: string, target: Target, { events, history, after }: Doubt): Promise<void> {
+    const guard = { history, fixed: true };
     const send = async (expectedVersion?: number) => {
-      this.succeeded(key, await this.#gatherer.send(target.tenant, { stream: target.stream, events, expectedVersion }));
+      const result = await this.#gatherer.send(target.tenant, {
+        stream: target.stream,
+        events,
+        expectedVersion,
+        guard,
+      });
+      this.succeeded(key, target, result, guard);
     };
     if (after && (await this.#isLost(target, after))) return;
     try {
@@ -79,7 +107,7 @@ export class Doubts {
   }
 
   /** Others may have filled the stream again. A credential that only writes cannot tell, and goes by its version alone. */
-  async #isLost({ tenant, stream }: Target, { token }: Appended): Promise<boolean> {
+  async #isLost({ tenant, stream }: Target, { token }: Success): Promise<boolean> {
     const path = `${streamPath(tenant, stream)}/events${query({ token, limit: 1, direction: 'backward' })}`;
     try {
       await this.#cluster.call({ method: 'GET', path });
@@ -90,7 +118,14 @@ export class Doubts {
     }
   }
 
-  #last(key: string): Appended | undefined {
+  #last(key: string): Success | undefined {
     return this.#recent.get(key) ?? this.#older.get(key);
   }
+}
+
+function isFinal(error: unknown): boolean {
+  return (
+    error instanceof HawserError &&
+    (FINAL.includes(error.code) || error instanceof OtherHistoryError || error.cause instanceof OtherHistoryError)
+  );
 }

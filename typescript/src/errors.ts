@@ -78,6 +78,16 @@ export class ErasedError extends HawserError {
   }
 }
 
+/** An append named another history than its shard has. The client deals with it, and the caller never sees it. */
+export class OtherHistoryError extends HawserError {
+  constructor(
+    message: string,
+    readonly history: number,
+  ) {
+    super('lost_in_restore', message);
+  }
+}
+
 /** A node has looked, and found no event with that id. Another `not_found` is only about the path. */
 export class NoSuchEventError extends HawserError {}
 

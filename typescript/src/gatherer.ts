@@ -1,5 +1,5 @@
 import { sendBatch, sendOne, type Appended, type Item } from './batches.js';
-import { HawserError } from './errors.js';
+import { HawserError, OtherHistoryError } from './errors.js';
 import type { Cluster } from './net/cluster.js';
 
 export const MOST_EVENTS = 1000;
@@ -11,6 +11,7 @@ const MOST_APPENDS = 64;
 const WITHOUT_BATCHES_MS = 5000;
 
 interface Gathered {
+  tenant: string;
   items: Item[];
   settle: ((outcome: Promise<Appended>) => void)[];
   events: number;
@@ -30,15 +31,16 @@ export class Gatherer {
   send(tenant: string, item: Item): Promise<Appended> {
     if (this.#open.size === 0) setImmediate(this.#flushAll.bind(this));
     const characters = item.events.reduce((sum, event) => sum + event.length, item.stream.length);
-    let batch = this.#open.get(tenant);
+    const key = `${item.guard?.history ?? 0} ${tenant}`;
+    let batch = this.#open.get(key);
     if (
       !batch ||
       batch.items.length === MOST_APPENDS ||
       batch.events + item.events.length > MOST_EVENTS ||
       batch.characters + characters > MOST_CHARACTERS
     ) {
-      if (batch) void this.#flush(tenant, batch);
-      this.#open.set(tenant, (batch = { items: [], settle: [], events: 0, characters: 0 }));
+      if (batch) void this.#flush(batch);
+      this.#open.set(key, (batch = { tenant, items: [], settle: [], events: 0, characters: 0 }));
     }
     batch.items.push(item);
     batch.events += item.events.length;
@@ -47,11 +49,11 @@ export class Gatherer {
   }
 
   #flushAll(): void {
-    for (const [tenant, batch] of this.#open) void this.#flush(tenant, batch);
+    for (const batch of this.#open.values()) void this.#flush(batch);
     this.#open.clear();
   }
 
-  async #flush(tenant: string, { items, settle }: Gathered): Promise<void> {
+  async #flush({ tenant, items, settle }: Gathered): Promise<void> {
     (await this.#outcomes(tenant, items)).forEach((outcome, place) => settle[place]?.(outcome));
   }
 
@@ -60,6 +62,7 @@ export class Gatherer {
       if (items.length > 1 && performance.now() >= this.#aloneUntil)
         return await sendBatch(this.#cluster, tenant, items);
     } catch (error) {
+      if (error instanceof OtherHistoryError) return items.map((item) => sendOne(this.#cluster, tenant, item));
       // One malformed append fails a whole body, and must not fail its neighbours.
       if (!(error instanceof HawserError && ['bad_request', 'not_found', 'too_large'].includes(error.code))) {
         return items.map(() => Promise.reject(error as Error));

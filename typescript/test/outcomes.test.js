@@ -354,20 +354,43 @@ test('an unknown append is not sent past the loss of those before it', async (t)
   }
 });
 
-// A known bug. The test fails once it is gone.
-test('an unknown append still goes ahead of the repeats if no success of its stream is remembered', async (t) => {
-  const { node, tenant } = await scripted(t, [unclear['a 504'], refuses(503, 'disk_full'), saves]);
-  await assert.rejects(tenant.append('s', { id: 'b', data: 2 }), OutcomeUnknownError);
-  // Here a recovery loses a, which an earlier process had stored. No reply to a plain append would show that.
-  await tenant.append('s', EVENT);
-  const sent = node.requests.slice(2).map(({ body }) => JSON.parse(body));
-  assert.deepEqual(
-    sent.map(({ events, expected_version }) => [events[0].id, expected_version]),
-    [
-      ['b', undefined],
-      ['a', undefined],
-    ],
-  );
+test('an unknown append is sent again only in its own history, though no success is remembered', async (t) => {
+  const moved = (history) => refuses(410, 'lost_in_restore', { history });
+  const unknown = [unclear['a 504'], refuses(503, 'disk_full')];
+  const cases = [
+    [[...unknown], 'b1 b1 b1 a1'],
+    [[...unknown, moved(7), moved(7)], 'b1 b1 b1 a1 a7'],
+    [[...unknown, unclear['a 504'], moved(7), moved(7)], 'b1 b1 b1 b1 a1 a7'],
+    [[moved(7), ...unknown], 'b1 b7 b7 b7 a7'],
+    [[unclear['a 504'], moved(7), refuses(503, 'disk_full'), moved(9), moved(9)], 'b1 b1 b7 b7 a1 a9'],
+  ];
+  for (const [steps, expected] of cases) {
+    const { node, tenant } = await scripted(t, [...steps, saves]);
+    await assert.rejects(tenant.append('s', { id: 'b', data: 2 }), OutcomeUnknownError);
+    assert.deepEqual(await tenant.append('s', EVENT), SAVED);
+    const sent = node.requests.map(({ body, history }) => JSON.parse(body).events[0].id + history);
+    assert.equal(sent.join(' '), expected);
+  }
+});
+
+test('appends learn the history of each shard from a refusal, and share batches by it', async (t) => {
+  const node = await standIn(t, cluster, 1, ({ url, body, history, reply }) => {
+    const result = (stream) =>
+      history === (stream < 'c' ? '1' : '7')
+        ? { status: 201, ...SAVED }
+        : { status: 410, code: 'lost_in_restore', detail: '', history: stream < 'c' ? 1 : 7 };
+    const { appends } = JSON.parse(body);
+    if (appends) return reply(200, { results: appends.map(({ stream }) => result(stream)) });
+    const { status, ...only } = result(url.split('/')[5]);
+    reply(status, only);
+  });
+  const tenant = (await clientOf(t, [node])).tenant('t');
+  for (const expected of ['177', '17']) {
+    const results = await Promise.all([...'abcd'].map((stream) => tenant.append(stream, EVENT)));
+    assert.deepEqual(results, Array(4).fill(SAVED));
+    const histories = node.requests.splice(0).map(({ history }) => history);
+    assert.equal(histories.sort().join(''), expected);
+  }
 });
 
 test('a name whose addresses are too distant for Node.js to wait for gets more time', async (t) => {

@@ -39,10 +39,11 @@ export class Connection {
     });
   }
 
-  send({ method, path, body, endless, id }: Request, handler: Dispatcher.DispatchHandlers): void {
+  send({ method, path, body, endless, id, history }: Request, handler: Dispatcher.DispatchHandlers): void {
     const accept = endless ? 'text/event-stream' : 'application/json';
     const headers = ['authorization', `Bearer ${this.#trust.access.key}`, 'accept', accept];
     if (id) headers.push('hawser-request-id', id);
+    if (history) headers.push('hawser-history', String(history));
     this.#client.dispatch({ method, path, headers, body: body ?? null }, handler);
   }
 

@@ -1,4 +1,4 @@
-import { ErasedError, HawserError, NoSuchEventError, VersionConflictError } from '../errors.js';
+import { ErasedError, HawserError, NoSuchEventError, OtherHistoryError, VersionConflictError } from '../errors.js';
 import type { Reply } from './exchange.js';
 
 interface Problem {
@@ -8,6 +8,7 @@ interface Problem {
   conflicts?: { stream: string; current_version: number }[];
   served_by?: number;
   first_kept?: number;
+  history?: number;
 }
 
 /** Undefined if the text is not a node's refusal. */
@@ -20,9 +21,10 @@ export function parseProblem(body: string): HawserError | undefined {
 }
 
 export function problemOf(json: object): HawserError | undefined {
-  const { code, detail, current_version, conflicts = [], served_by, first_kept } = json as Problem;
+  const { code, detail, current_version, conflicts = [], served_by, first_kept, history } = json as Problem;
   if (typeof code !== 'string' || typeof detail !== 'string') return undefined;
   if (code === 'not_found' && served_by !== undefined) return new NoSuchEventError(code, detail);
+  if (code === 'lost_in_restore' && history !== undefined) return new OtherHistoryError(detail, history);
   if (code === 'erased') return new ErasedError(detail, first_kept);
   if (code !== 'version_conflict') return new HawserError(code, detail);
   return new VersionConflictError(

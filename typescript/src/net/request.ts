@@ -24,6 +24,8 @@ export interface Request {
   provesUnwritten?: (refusal: HawserError) => boolean;
   /** The tenant whose leader, if one is known, can serve it without passing it on. */
   appendsTo?: string;
+  /** The only history of its shard in which an append may be written. */
+  history?: number | undefined;
   earlier?: EarlierTry | undefined;
   /** How long a healthy node may hold it. That is added to the deadline. */
   waitMs?: number;

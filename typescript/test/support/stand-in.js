@@ -13,8 +13,9 @@ export async function standIn(t, cluster, node, answer) {
       response.writeHead(status).end(typeof json === 'string' ? json : JSON.stringify(json));
     const refuse = (status, code, more) => reply(status, { code, detail: code, ...more });
     if (request.url === '/healthz') return stand.frozen || reply(200, 'alive');
-    requests.push({ url: request.url, body });
-    return stand.frozen || answer({ url: request.url, body, reply, refuse, response, count: requests.length });
+    const history = request.headers['hawser-history'];
+    requests.push({ url: request.url, body, history });
+    return stand.frozen || answer({ url: request.url, body, history, reply, refuse, response, count: requests.length });
   });
   await once(server.listen(0, '127.0.0.1'), 'listening');
   t.after(() => server.close().closeAllConnections());

@@ -8,7 +8,8 @@ import dev.hawser.wire.WireWriter;
  *
  * @param history as {@link Reply.History#last} named it. In any other history, nothing is written, and the answer is
  *     {@link ErrorCode#LOST_IN_RESTORE}.
- * @param directory the same for the directory, whose recovery may give up a tenant and all its events
+ * @param directory the same for the directory, whose recovery may give up a tenant and all its events. If that is {@link Anchor#UNKNOWN},
+ *     the guard {@link #ofName names only the shard's recoveries}.
  * @param comparesMetadata whether an event that has a stored one's id, and other metadata, is a conflict
  */
 public record Guard(int history, int directory, boolean comparesMetadata) {
@@ -20,6 +21,15 @@ public record Guard(int history, int directory, boolean comparesMetadata) {
         if (history == Anchor.UNKNOWN && (directory != Anchor.UNKNOWN || comparesMetadata)) {
             throw new IllegalArgumentException("a guard names a history");
         }
+    }
+
+    /** For {@link Reply.History#name}, so no restart ends it. Its refusal is {@link Reply.Failure#ofHistory}. */
+    public static Guard ofName(int history) {
+        return new Guard(history, Anchor.UNKNOWN, false);
+    }
+
+    public boolean isOfName() {
+        return !isNone() && directory == Anchor.UNKNOWN;
     }
 
     public boolean isNone() {

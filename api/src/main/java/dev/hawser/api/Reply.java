@@ -474,6 +474,17 @@ public sealed interface Reply {
                     + " has been through a restore or a recovery, which may have lost what this writer stored before");
         }
 
+        /** For {@link Guard#ofName}. Its version is the name that the shard's history has. */
+        public static Failure ofHistory(int name) {
+            return new Failure(ErrorCode.LOST_IN_RESTORE,
+                    "the shard is not in the history that the request names, so nothing was written", 0,
+                    Integer.toUnsignedLong(name));
+        }
+
+        public boolean namesHistory() {
+            return equals(ofHistory((int) version));
+        }
+
         public static Failure burst(String message) {
             return new Failure(ErrorCode.OVERLOADED, message, 0, 1);
         }

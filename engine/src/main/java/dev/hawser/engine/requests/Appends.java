@@ -119,9 +119,7 @@ public final class Appends implements HostedShard.Listener {
             append.answer(Reply.Failure.SKIPPED);
         } else if (!takesProposals()) {
             redirect(append);
-        } else if (!append.guard.isNone() && append.guard.history() != Lineage.toCommit(loop, shard).name()) {
-            refuseOtherHistory(append);
-        } else if (isLookedUp(append) && !waitsFor(before, append)
+        } else if (isInItsHistory(append) && isLookedUp(append) && !waitsFor(before, append)
                 && !isErased(append, append.unsequenced, lookup(append)) && !isRepeat(append) && !isFrozen(append)) {
             long newest = proposer.holding(append.unsequenced.streamKey());
             long version = newest != 0 ? proposer.version(append.unsequenced.streamKey()) : committedVersion(append);
@@ -139,12 +137,14 @@ public final class Appends implements HostedShard.Listener {
     }
 
     /** It may be this leader whose history was given up, so it proves itself first. */
-    private void refuseOtherHistory(PendingAppend append) {
-        if (append.provedFresh) {
-            append.answer(Reply.Failure.ofAnotherHistory(shard.id));
-        } else {
+    private boolean isInItsHistory(PendingAppend append) {
+        Reply.Failure refusal = append.guard.isNone() ? null : Lineage.toCommit(loop, shard).refusalOf(append.guard);
+        if (refusal != null && append.provedFresh) {
+            append.answer(refusal);
+        } else if (refusal != null) {
             retryWhenFresh(append);
         }
+        return refusal == null;
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.hawser.engine.requests;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.directory.topology.Eras;
@@ -47,7 +48,7 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks, List<ColdS
     }
 
     Reply.History forWriters(int directory, boolean guards, long committed) {
-        int name = name(eras.all().size(), forks.size());
+        int name = nameOfRecoveries();
         return new Reply.History(name, directory, guards, IntStream.rangeClosed(fewestStarts(), starts.size())
                 .mapToObj(started -> new Reply.History.Part(name ^ mark(started), untilNextStart(started, committed)))
                 .toList());
@@ -64,7 +65,19 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks, List<ColdS
 
     /** For {@link Anchor#history}. */
     int name() {
-        return name(eras.all().size(), forks.size()) ^ mark(starts.size());
+        return nameOfRecoveries() ^ mark(starts.size());
+    }
+
+    private int nameOfRecoveries() {
+        return name(eras.all().size(), forks.size());
+    }
+
+    /** Null if a write with this guard may be proposed. */
+    Reply.@Nullable Failure refusalOf(Guard guard) {
+        if (guard.isOfName()) {
+            return guard.history() == nameOfRecoveries() ? null : Reply.Failure.ofHistory(nameOfRecoveries());
+        }
+        return guard.history() == name() ? null : Reply.Failure.ofAnotherHistory(shard);
     }
 
     /** With whichever of these salts that history was named, if any. */
@@ -80,7 +93,7 @@ record Lineage(Eras eras, int shard, List<RecoveryRecord.Fork> forks, List<ColdS
 
     /** Whether it is this history after any cold start. One in 4,096 other names passes too, and then only gets another refusal. */
     private boolean hasSameRecoveries(int history) {
-        int mark = history ^ name(eras.all().size(), forks.size());
+        int mark = history ^ nameOfRecoveries();
         return (mark & 1) == 0 && (mark * GATHER) >>> (ColdStart.NAME_BITS + 1) == 0;
     }
 

@@ -197,11 +197,15 @@ final class Reads {
         }
     }
 
-    /** From any thread. A leader of an earlier release would not know a guard, so none is offered below level 5. */
-    void history(HostedShard shard, int directory, PendingRead pending) {
+    /**
+     * From any thread. A leader of an earlier release would not know a guard, so none is offered below level 5.
+     *
+     * @param tellsLength false for a caller with no tenant on the shard, who could otherwise count the appends of others
+     */
+    void history(HostedShard shard, int directory, boolean tellsLength, PendingRead pending) {
         loop.post(() -> afterQuorumRead(shard, pending, loop.timeouts.request(),
                 () -> pending.answer(Lineage.toCommit(loop, shard).forWriters(
-                        directory, loop.directory.level() >= Build.FIFTH_LEVEL, shard.committed())),
+                        directory, loop.directory.level() >= Build.FIFTH_LEVEL, tellsLength ? shard.committed() : 0)),
                 shard::refusal));
     }
 

@@ -9,6 +9,7 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
+import dev.hawser.directory.records.Access;
 import dev.hawser.directory.records.Credential;
 import dev.hawser.engine.flow.Admission;
 import dev.hawser.engine.loop.Loop;
@@ -227,7 +228,7 @@ public final class RequestHandler {
 
     /** A leader that is still copying the directory's history lets the write pass, and its writer's next question finds the loss. */
     private boolean isOfAnotherDirectory(Guard guard) {
-        if (guard.isNone()) {
+        if (guard.isNone() || guard.isOfName()) {
             return false;
         }
         int recoveries = lostTokens.directoryHistory();
@@ -291,7 +292,8 @@ public final class RequestHandler {
                 feed(feed, tenant, new PendingRead(loop, permit, reservation, reply));
             case Request.Usage usage -> usage(usage.shard(), Objects.requireNonNull(tenant),
                     new PendingRead(loop, permit, reservation, reply));
-            case Request.History history -> history(history.shard(), new PendingRead(loop, permit, reservation, reply));
+            case Request.History history ->
+                history(history.shard(), permit.credential(), new PendingRead(loop, permit, reservation, reply));
             case Request.Streams streams -> streams(streams, Objects.requireNonNull(tenant),
                     new PendingRead(loop, permit, reservation, reply));
             case Request.Locate locate ->
@@ -400,14 +402,22 @@ public final class RequestHandler {
                 : Reply.Failure.of(ErrorCode.BAD_REQUEST, "that shard is not one of the tenant's");
     }
 
-    private @Nullable Reply history(int id, PendingRead pending) {
+    private @Nullable Reply history(int id, Credential credential, PendingRead pending) {
         int recoveries = lostTokens.directoryHistory();
         if (recoveries == Anchor.UNKNOWN) {
             return Reply.Failure.of(ErrorCode.BEHIND, "this node is still copying the directory's history");
         }
         return id < directory.shardCount()
-                ? startRead(id, pending, shard -> reads.history(shard, recoveries, pending))
+                ? startRead(id, pending,
+                        shard -> reads.history(shard, recoveries, hasTenantOn(credential, id), pending))
                 : Reply.Failure.of(ErrorCode.BAD_REQUEST, "the cluster has no shard " + id);
+    }
+
+    private boolean hasTenantOn(Credential credential, int shard) {
+        return credential.tenants().isEmpty()
+                ? credential.allTenants() || credential.access() == Access.WRITE
+                : credential.tenants().stream().map(directory::tenant)
+                        .anyMatch(tenant -> tenant != null && tenant.shards().contains(shard));
     }
 
     private @Nullable Reply startRead(int id, PendingRead pending, Consumer<HostedShard> start) {

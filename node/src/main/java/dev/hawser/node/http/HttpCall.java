@@ -1,6 +1,8 @@
 package dev.hawser.node.http;
 
+import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Guard;
 import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.pools.Footprint;
@@ -78,6 +80,17 @@ record HttpCall(Target target, HttpHeaders headers, byte[] body, Executor loop, 
             throw Problem.of(ErrorCode.UNAUTHENTICATED, "send the header Authorization: Bearer KEY");
         }
         return key;
+    }
+
+    /** What the header {@code Hawser-History} requires of an append. Below level 5 a leader may not know guards. */
+    Guard guard(Backend backend) {
+        String name = headers.get("hawser-history");
+        try {
+            int history = name == null ? Anchor.UNKNOWN : Integer.parseUnsignedInt(name);
+            return backend.isUpgraded() ? Guard.ofName(history) : Guard.NONE;
+        } catch (NumberFormatException e) {
+            throw Problem.badRequest("Hawser-History must be 1, or the history in a refusal");
+        }
     }
 
     /** From a path that starts {@code /v1/tenants/T}. */

@@ -43,6 +43,8 @@ final class Problem extends RuntimeException {
         problem.conflicts = failure.conflicts();
         if (failure.code() == ErrorCode.ERASED && failure.version() > 0) {
             return problem.withNumber("first_kept", failure.version());
+        } else if (failure.namesHistory()) {
+            return problem.withNumber("history", failure.version());
         }
         return failure.code() == ErrorCode.VERSION_CONFLICT && failure.conflicts().isEmpty() && failure.version() >= 0
                 ? problem.withNumber("current_version", failure.version())

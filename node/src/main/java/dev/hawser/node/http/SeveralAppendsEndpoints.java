@@ -13,7 +13,7 @@ record SeveralAppendsEndpoints(Backend backend) {
     CompletableFuture<Response> batch(HttpCall call) {
         String key = call.key();
         SeveralAppends body = body(call);
-        Request.Batch batch = new Request.Batch(key, call.tenant(), body.appends());
+        Request.Batch batch = new Request.Batch(key, call.tenant(), body.appends(), call.guard(backend));
         call.reserve(Resource.BYTES, (long) HttpLimits.COPIES * SeveralAppends.RESULT_BYTES * batch.appends().size());
         return send(body, batch, Limits.check(batch)).thenApplyAsync(
                 written -> written.respond(Reply.Batch.class, done -> results(body, done)),

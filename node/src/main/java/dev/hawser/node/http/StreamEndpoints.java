@@ -30,7 +30,7 @@ final class StreamEndpoints {
         call.target().allow();
         AppendBody body = AppendBody.parse(call.body());
         Request.Append append = new Request.Append(key, call.tenant(), call.name("stream name", 4),
-                body.expectedVersion(), body.events());
+                body.expectedVersion(), body.events(), call.guard(backend));
         Reply.Failure refusal = Limits.check(append);
         if (refusal != null) {
             throw Problem.of(refusal);

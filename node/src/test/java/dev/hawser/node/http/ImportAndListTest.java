@@ -25,12 +25,16 @@ import dev.hawser.client.StreamList;
 import dev.hawser.directory.records.Access;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -204,6 +208,39 @@ class ImportAndListTest {
         assertEquals(1,
                 ((Reply.Appended) client.send(append.guarded(new Guard(history, Anchor.ORIGINAL, false))).join())
                         .written());
+    }
+
+    @Test
+    void anAppendOrABatchThatNamesAnotherHistoryIsRefusedWithTheRightName() {
+        String key = cluster.tenant("named", 8);
+        String events = "\"events\": [{\"id\": \"a\", \"data\": 1}]";
+        Map<String, String> bodies = Map.of("streams/s/events", "{" + events + "}", "batch", IntStream.range(0, 8)
+                .mapToObj(n -> "{\"stream\": \"s" + n + "\", " + events + "}")
+                .collect(Collectors.joining(",", "{\"appends\": [", "]}")));
+        bodies.forEach((path, body) -> {
+            BiFunction<Integer, String, HttpCluster.Answer> send = (node, history) -> cluster.send(cluster
+                    .request(node, key, "/v1/tenants/named/" + path).header("Hawser-History", history)
+                    .POST(HttpRequest.BodyPublishers.ofString(body)));
+            List<String> ones = Collections.nCopies(path.equals("batch") ? 8 : 1, "1");
+            for (int node = 1; node <= 3; node++) {
+                assertEquals(ones, send.apply(node, "4000000000").json().findValuesAsText("history"));
+            }
+            assertEquals("400 bad_request", send.apply(1, "new").problem());
+            assertEquals(ones, send.apply(1, "1").json().findValuesAsText("written"));
+        });
+    }
+
+    @Test
+    void aKeyLearnsTheLengthOnlyOfItsOwnTenantsShards() {
+        String key = cluster.tenant("nosy", 1);
+        HawserClient client = cluster.nodes.admin();
+        int own = client.locate("nosy").first();
+        for (int shard = 0; shard < 8; shard++) {
+            for (String asker : List.of(key, cluster.key(Access.WRITE))) {
+                Reply.History history = (Reply.History) client.send(new Request.History(asker, shard)).join();
+                assertEquals(shard == own || !asker.equals(key), history.last().through() > 0);
+            }
+        }
     }
 
     @Test
