@@ -29,8 +29,28 @@
 - **What a tester broke.** Copies from before `cluster upgrade` list no cold start, and a model tester's import ended well with a hole. A node below level 5 now refuses a guarded write, and confirms nothing to a writer that has had a guard
   (`aGuardedWriteIsRefusedAfterAPutBackToBeforeTheUpgrade`, `ImporterTest`). If the level is raised again before the recovery, a writer that was idle throughout still passes.
 - **A wrong first fix.** The waiting task never asked again, and so never failed. The tester's script showed that, and `PutBackIT` has it.
-- **Open** (`PutBackIT`). A source without transactions that starts in that time is not told, if the loss is past its last offset. To mend both, the guard's text could go with each offset. Beside a sink's it fits only about 100 shards.
-  A sink's task that starts between the put-back and its command knows nothing of what earlier tasks stored. It loses nothing, since it fails at the recovery, but the replay then comes behind what it has written.
+- **Sixteen restarts** made an idle import report a put-back, since a log lists only so many. It still cannot show that the writes are kept, so the writer stops, but says that (`ImporterTest.moreRestartsThanALogListsAreNotCalledAPutBack`).
+  A token would show it, but needs a read of the disk or the archive for a credential that only writes.
+
+## Connectors that start between a put-back and its command
+
+**The sink** knew nothing of what earlier tasks had stored, so the replay came behind what it wrote then.
+
+- **Fix.** Each offset's note has a `WriteMark`: how much of each shard's log the task relied on. A task that gets the partition writes only once the logs cover it. A running task hands its own on in the same way, which replaced a flag.
+- **The name that had to be set twice.** A put-back's command recovers the directory first, and the waiting task failed then, with a name that the shards' recovery changed. In 3 of 5 runs the replay failed again, and nothing was lost.
+  The task now waits while a shard that lacks something has its old name. If the put-back lost nothing that the task knew of, it can still fail early, and a restart gives the final name.
+- **Tests.** `PutBackIT`, whose expected failure this was, and `WriteMarksTest`.
+- **Cost.** About 8 characters for each shard in each offset's note. Where those have no room, the note has a digest, and a task that starts after a restart of all of a shard's members needs an operator. So does one that starts after 16.
+  A task that gets a partition after such a restart waits for those shards' answers.
+- **Rejected.** The marks in a reserved stream, which a credential that only writes cannot read. Marks of only the latest shards, which would pass a put-back of the others.
+
+**A source without transactions** was never told. It trusted its cursor once it had caught up, and the later recovery kept all that the cursor had passed.
+
+- **Fix.** It no longer does. Any recovery stops it, as it does the sink, unless it accepts losses (`PutBackIT`).
+- **Cost.** A recovery that lost nothing stops a running source too.
+- **What remains** is that it copies new events until the command has run (`PutBackIT` expects that). Nothing is skipped. No fix keeps it running through a power cut. Take two runs, in which all nodes and the worker stop at the same offset. In one, the task had copied
+  one more event, and a put-back loses that. In the other there was none, and the nodes only restart. The new task gets the same offset, and the same answers from Hawser. It cannot read the topic, and Connect stores an offset only after a record, so no task can
+  note beforehand how far it will go. To stop in the first run it must stop in the second, where KC6 has it wait and go on.
 
 ## Leads that were tried
 
@@ -42,3 +62,6 @@
 | A guard missed a lost tenant whose shard needed no recovery. | Real. It now names the directory's history too, so any recovery of the directory stops these writers. A leader that is still copying that history cannot check it, and the writer's next question then does. | `GivenUpEventsTest.aGuardedWriterDoesNotGoOnInATenantThatTookALostOnesName`, `ImporterTest.itDoesNotEndWellAfterARecoveryOfTheDirectory` |
 | Just after `cluster upgrade`, a node that is behind gave a false `lost_in_restore`. | Real by reading: it called the history unknown. A node now always names it, and says apart from that whether guards are taken. | `ImporterTest.aNodeThatHasYetToHearOfTheUpgradeReportsNoLossAndConfirmsNothing` |
 | A recovery between the parts of an HTTPS import goes unnoticed. | Real. A part now takes the `history` of the reply before it, which is the guard's text, and the manual's example passes it on. For a caller that does not, no fix exists: its part has the same bytes as an import of its own, which must be stored after a recovery. | `ImportAndListTest.aPartIsStoredOnlyInTheHistoryOfThePartBefore` |
+| A guard whose sender threw never answered that question again. | Real, though only a test's sender throws. | `ImporterTest.aQuestionWhoseSendingThrewIsAskedAgain` |
+| A worker's own `consumer.auto.offset.reset` or `consumer.enable.auto.commit` was not seen. | Real. A task now reads both from its consumer's private fields, and refuses them. | `WorkerConsumerTest` |
+| On a restored cluster of 4,096 shards, a part of an HTTPS import got 413 for the `history` that it had been given. | Real, as a model tester showed. The text now has each pair of names once, as a sink's note does. | `ImporterTest.theTextOfTheWidestGuardFitsARequest` |

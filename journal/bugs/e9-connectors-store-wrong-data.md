@@ -15,7 +15,7 @@
 | What was wrong | Fix | Test | Cost |
 |---|---|---|---|
 | Without transactions, an event overtook a record that was refused because the limit was lowered, or because of compression. | No size shows what Kafka will take. So each stream has one record under way at most. | `SourceIT.anEventThatKafkaRefusesIsNotSkipped`, its last part | One event of a stream for each round trip and `linger.ms`. Workers with transactions do not pay it. |
-| A dead letter that came again after a crash was judged again, and stored if its tenant had been unfrozen. | The task first commits the bad offsets in its offset's metadata (`OffsetNote`), and a later task keeps to them. | `SinkIT.aDeadLetterIsNotStoredWhenItComesAgain` | A commit in Kafka for each 200 bad records, and for each batch that has any. |
+| A dead letter that came again after a crash was judged again, and stored if its tenant had been unfrozen. | The task first commits the bad offsets in its offset's metadata (`OffsetNote`), and a later task keeps to them. | `BadRecordsIT.aDeadLetterIsNotStoredWhenItComesAgain` | A commit in Kafka for each 200 bad records, and for each batch that has any. |
 
 A crash between a batch's writes and that commit can still store a refused record behind a later one of its stream, if its tenant was unfrozen within that batch. It is then no dead letter.
 
@@ -25,10 +25,19 @@ Each test was seen to fail without its fix.
 
 | Found by | What was wrong | Fix | Test |
 |---|---|---|---|
-| A model tester of the fix | `StringConverter` turned the Latin-1 keys `Müller` and `Möller` into one. | Its text with U+FFFD makes a bad record, even if the producer meant that character. Refusing the converter would stop every sink that has sound keys. | `SinkIT.keysThatStringConverterHasChangedAreNotMerged` |
+| A model tester of the fix | `StringConverter` turned the Latin-1 keys `Müller` and `Möller` into one. | Its text with U+FFFD makes a bad record, even if the producer meant that character. Refusing the converter would stop every sink that has sound keys. | `BadRecordsIT.keysThatStringConverterHasChangedAreNotMerged` |
 | A model tester's lead | Under `{tenant}-{type}`, the type `bank-Paid` of `east` went to the topic of `east-bank`. | `{type}` is refused beside all tenants, and at a topic's start, where it could name Connect's own. A first fix only kept the separator out of tenants' names, and a second model tester showed that a type with a space still stopped the source for all. Escapes would rename topics in silence. | `SettingsIT` |
 | The same | Metadata that is not UTF-8 was changed. | It goes in `hawser.metadata_base64`. | `EventMapperTest` |
 | The same | A running source failed at a recovery, and advised `hawser.accept.loss`, which it had. | It follows again from its last cursor. | `SourceIT.aRecoveryStopsATaskThatLostItsOffsetButNotOneThatAcceptsLoss` |
 | A model tester, whose part was the clients | With `auto.offset.reset=latest`, the advised reset after a recovery skipped the lost records, and those that waited. | `UnsafeSettings` refuses it. | `SettingsIT` |
 | A model, by reading | With `StringConverter` for values, which may be the worker's, the source writes an array's address for the data. | `UnsafeSettings` refuses that. | `SettingsIT` |
 | A model tester, whose part was the clients | A source without transactions that died in the outage went past the recovery in silence, since its last offset was before the cut. | Each offset names the history (`CopiedHistory`). A task that starts in another fails, unless it accepts losses. The cost is that it also fails if nothing was lost, and starts only once all its shards answer. | The same test of `SourceIT` |
+
+## What a last tester broke
+
+A model tester, whose part was the clients, found both.
+
+| How it showed | Cause and fix | Test |
+|---|---|---|
+| A tenant was unfrozen within a tolerant sink's batch, and the task restarted. It stored record 1 behind record 955. | Later records were stored before the refused one's verdict was committed. After such a refusal the batch now only searches that stream for repeats, and its other records are bad too. Committing each verdict at once would take a commit for each record. | `ImporterTest.noSkippedEventIsOvertakenIfItsRefusalCanBeLifted` |
+| A source with `StringConverter` and a router wrote `[B@77a96897`. | Any transformation was taken to make the value text. Of Kafka's own, only `Cast` counts now. | `SettingsIT` |

@@ -7,6 +7,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.quorum.ColdStart;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -31,6 +32,10 @@ import java.util.function.Function;
  * overtakes those that were lost. So they do once a shard has been put back to before one of them. Below level 5 it guards nothing. Applications get one with their {@link Importer}.
  */
 public final class HistoryGuard {
+    public static final Reply.Failure TOO_MANY_RESTARTS = Reply.Failure.of(ErrorCode.LOST_IN_RESTORE,
+            "all of a shard's members have restarted " + ColdStart.MOST
+                    + " times or more, and its log no longer shows whether it has kept the earlier writes; begin again");
+
     private static final int QUESTIONS_AT_ONCE = 16;
     private static final Reply.Failure BELOW_THE_LEVEL = Reply.Failure.of(ErrorCode.BEHIND,
             "a node is below level 5 again: it has yet to hear of the upgrade, or has been put back to before it");
@@ -64,12 +69,41 @@ public final class HistoryGuard {
 
     /** Asks those of the shards that have not answered before. The future fails with a {@link HawserException}. */
     public CompletableFuture<Void> learn(Collection<Integer> shards) {
-        return askAll(shards.stream().filter(shard -> !histories.containsKey(shard)).toList());
+        return inTurns(shards.stream().filter(shard -> !histories.containsKey(shard)).toList(), this::guardNow);
     }
 
     /** Asks every shard again that has answered before. The future fails as a write to it would. */
     public CompletableFuture<Void> confirm() {
-        return askAll(List.copyOf(histories.keySet()));
+        return inTurns(List.copyOf(histories.keySet()), this::guardNow);
+    }
+
+    /** In the order of their shards. */
+    public List<Reliance> reliances() {
+        return new TreeMap<>(written).entrySet().stream().flatMap(shard -> shard.getValue().parts().stream()
+                .map(part -> new Reliance(shard.getKey(), histories.getOrDefault(shard.getKey(), Anchor.UNKNOWN),
+                        part)))
+                .toList();
+    }
+
+    /**
+     * Takes over the {@link #reliances} of other guards. The future fails as a write would, if a shard has been put back to before one.
+     * It passes over those of another history, which {@link #recovered} shows.
+     */
+    public CompletableFuture<Void> relyOn(List<Reliance> earlier) {
+        return inTurns(earlier,
+                each -> extend(each) ? CompletableFuture.completedFuture(0) : guardNow(each.shard()).thenAccept(now -> {
+                    if (!now.guards()) {
+                        throw HawserException.of(BELOW_THE_LEVEL);
+                    } else if (!extend(each)) {
+                        WrittenParts.requireKept(each.shard(), each.part(), now);
+                    }
+                }));
+    }
+
+    private boolean extend(Reliance earlier) {
+        WrittenParts parts = written.get(earlier.shard());
+        return parts != null && (histories.getOrDefault(earlier.shard(), Anchor.UNKNOWN) != earlier.history()
+                || parts.extend(earlier.part()));
     }
 
     /** The histories, by shard, of those that had already been restored or recovered when they first answered. */
@@ -80,13 +114,10 @@ public final class HistoryGuard {
         return recovered;
     }
 
-    /** URL-safe text of what it has learnt, for {@link #resume}. It has about 25 characters for each shard. */
+    /** URL-safe text of what it has learnt, for {@link #resume}. It has about 10 characters for each shard. Take it after {@link #confirm}. */
     public String text() {
         WireWriter out = new WireWriter().number(Integer.toUnsignedLong(directory.get()));
-        new TreeMap<>(written).forEach((shard, parts) -> parts
-                .write(out.number(shard)
-                        .number(Integer.toUnsignedLong(histories.getOrDefault(shard, Anchor.UNKNOWN)))));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(Reliance.write(reliances(), out).toBytes());
     }
 
     /** Goes on from another guard. Returns false if that is not the {@link #text} of one, and must then not be used. */
@@ -94,30 +125,27 @@ public final class HistoryGuard {
         try {
             WireReader in = new WireReader(Base64.getUrlDecoder().decode(text));
             directory.set((int) in.number());
-            while (in.hasMore()) {
-                int shard = in.smallNumber();
-                histories.put(shard, (int) in.number());
-                written.put(shard, WrittenParts.read(in));
+            for (Reliance each : Reliance.read(in)) {
+                histories.put(each.shard(), each.history());
+                written.computeIfAbsent(each.shard(), first -> new WrittenParts(each.part())).add(each.part());
             }
-            return text().equals(text) && !histories.containsValue(Anchor.UNKNOWN)
-                    && (histories.isEmpty() || directory.get() != Anchor.UNKNOWN);
+            return text().equals(text) && (histories.isEmpty() || directory.get() != Anchor.UNKNOWN);
         } catch (MalformedException | IllegalArgumentException e) {
             return false;
         }
     }
 
-    private CompletableFuture<Void> askAll(List<Integer> shards) {
+    private static <T> CompletableFuture<Void> inTurns(List<T> all, Function<T, CompletableFuture<?>> question) {
         CompletableFuture<?>[] queues = new CompletableFuture<?>[QUESTIONS_AT_ONCE];
         Arrays.fill(queues, CompletableFuture.completedFuture(0));
-        for (int i = 0; i < shards.size(); i++) {
-            int shard = shards.get(i);
-            queues[i % queues.length] = queues[i % queues.length].thenCompose(before -> guardNow(shard));
+        for (int i = 0; i < all.size(); i++) {
+            T each = all.get(i);
+            queues[i % queues.length] = queues[i % queues.length].thenCompose(before -> question.apply(each));
         }
         return CompletableFuture.allOf(queues);
     }
 
-    /** For {@link Guard#history}. */
-    private CompletableFuture<Integer> guardNow(int shard) {
+    private CompletableFuture<Reply.History> guardNow(int shard) {
         return ask(new Request.History(key, shard)).thenApply(reply -> {
             Reply.History now = Reply.Failure.UNKNOWN_REQUEST.equals(reply)
                     ? new Reply.History(Anchor.UNKNOWN, Anchor.UNKNOWN, false)
@@ -132,14 +160,12 @@ public final class HistoryGuard {
             } else if (first != Anchor.UNKNOWN && firstDirectory != now.directory()) {
                 throw HawserException.of(Reply.Failure.ofAnotherDirectory());
             } else if (first == Anchor.UNKNOWN) {
-                return first;
+                return now;
             } else if (!now.guards()) {
                 throw HawserException.of(BELOW_THE_LEVEL);
-            } else if (!written.computeIfAbsent(shard, unwritten -> new WrittenParts(now.last())).goOnIn(now)) {
-                throw HawserException.of(Reply.Failure.of(ErrorCode.LOST_IN_RESTORE, "shard " + shard
-                        + " has been put back to an older copy, which may lack earlier writes; begin again once it is recovered"));
             }
-            return now.last().guard();
+            written.computeIfAbsent(shard, unwritten -> new WrittenParts(now.last())).goOnIn(shard, now);
+            return now;
         });
     }
 
@@ -200,10 +226,15 @@ public final class HistoryGuard {
         if (earlier != null) {
             return earlier;
         }
-        sender.accept(question, reply -> {
+        try {
+            sender.accept(question, reply -> {
+                underWay.remove(question, answer);
+                answer.complete(reply);
+            });
+        } catch (RuntimeException e) {
             underWay.remove(question, answer);
-            answer.complete(reply);
-        });
+            answer.completeExceptionally(e);
+        }
         return answer;
     }
 

@@ -6,6 +6,7 @@ import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StreamAppend;
+import dev.hawser.wire.WireReader;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -65,6 +66,8 @@ public final class Importer {
     /** A tenant's appends of at most this weight, and so of few events, share batches that keep to an append's limits. */
     private static final int SMALL_BYTES = 6 << 10;
     private static final int BATCH_APPENDS = 60;
+    /** An append that expects it is a duplicate or a conflict. */
+    private static final long NO_SUCH_VERSION = WireReader.MAX_NUMBER - 1;
     /** Refusals that every try of an event gets, whenever it arrives. */
     private static final Set<ErrorCode> FINAL = Set.of(ErrorCode.ID_CONFLICT, ErrorCode.ERASED, ErrorCode.BAD_REQUEST,
             ErrorCode.TOO_LARGE);
@@ -95,6 +98,8 @@ public final class Importer {
     private final UnaryOperator<Event> keep;
     private final long patienceNanos;
     private final Map<Name, Lane> lanes = new HashMap<>();
+    /** The refusals of the streams that it only searches for repeats. */
+    private final Map<Name, Reply.Failure> barred = new HashMap<>();
     private final ArrayDeque<Lane> ready = new ArrayDeque<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     private final LinkWindow window = new LinkWindow();
@@ -138,7 +143,10 @@ public final class Importer {
         return this;
     }
 
-    /** Leaves out each event that the cluster refuses, and goes on. The listener runs on the caller's thread, and may throw. */
+    /**
+     * Leaves out each event that the cluster refuses, and goes on. After a refusal that can be lifted, such as a freeze, it writes no more
+     * to that stream, or a second run would store the refused event behind later ones. The listener runs on the caller's thread, and may throw.
+     */
     public Importer skipping(Consumer<RefusedException> listener) {
         skipper = listener;
         return this;
@@ -327,7 +335,11 @@ public final class Importer {
 
     private void send(List<Sent> appends) {
         Request.Batch batch = new Request.Batch(guard.key(), appends.get(0).lane.name.tenant,
-                appends.stream().map(append -> new StreamAppend(append.lane.name.stream, append.events)).toList());
+                appends.stream()
+                        .map(append -> new StreamAppend(append.lane.name.stream,
+                                barred.containsKey(append.lane.name) ? NO_SUCH_VERSION : Request.Append.ANY_VERSION,
+                                append.events))
+                        .toList());
         long sentAt = System.nanoTime();
         guard.send(batch, reply -> {
             window.ended(sentAt, !(reply instanceof Reply.Failure));
@@ -430,7 +442,11 @@ public final class Importer {
             Numbered left = lane.waiting.remove();
             bufferedBytes -= weight(left.event);
             lane.mostEvents = 1;
-            skipper.accept(new RefusedException(left.number, failure));
+            if (!FINAL.contains(failure.code())) {
+                barred.putIfAbsent(lane.name, failure);
+            }
+            skipper.accept(new RefusedException(left.number,
+                    failure.code() == ErrorCode.VERSION_CONFLICT ? barred.getOrDefault(lane.name, failure) : failure));
         } else {
             refuse(lane.waiting.element().number, failure, lane.inDoubt > 0 && !FINAL.contains(failure.code()));
         }

@@ -1,20 +1,16 @@
 package dev.hawser.client;
 
-import dev.hawser.api.Anchor;
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Guard;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Reply.History.Part;
 import dev.hawser.protocol.log.Token;
-import dev.hawser.wire.WireReader;
-import dev.hawser.wire.WireWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** How much of a shard's log a writer relies on: all that it had at the last question, and what has been acknowledged since. */
 final class WrittenParts {
-    private static final int MOST_PARTS = 64;
-
     /** By guard, beginning with the one to write with. An acknowledgement under an older one can come late. */
     private final Map<Integer, Long> through = new LinkedHashMap<>();
 
@@ -33,28 +29,41 @@ final class WrittenParts {
         }
     }
 
-    /** Returns false if the log lacks some of it. The last part may have grown since the answer was made. */
-    synchronized boolean goOnIn(Reply.History now) {
-        int last = now.last().guard();
-        if (!through.entrySet().stream().allMatch(needed -> needed.getKey() == last || now.parts().stream()
-                .anyMatch(part -> part.guard() == needed.getKey() && part.through() >= needed.getValue()))) {
-            return false;
+    synchronized void add(Part part) {
+        through.merge(part.guard(), part.through(), Math::max);
+    }
+
+    /** Relies on this too, and returns true, if it is of the part that is being written. */
+    synchronized boolean extend(Part part) {
+        boolean isCurrent = part.guard() == guard();
+        if (isCurrent) {
+            add(part);
         }
-        through.keySet().retainAll(List.of(last));
-        through.merge(last, now.last().through(), Math::max);
-        return true;
+        return isCurrent;
     }
 
-    synchronized void write(WireWriter out) {
-        out.list(through.entrySet().stream().map(part -> new Part(part.getKey(), part.getValue())).toList(),
-                Part::write);
+    /** Throws as {@link #requireKept} does. */
+    synchronized void goOnIn(int shard, Reply.History now) {
+        parts().forEach(needed -> requireKept(shard, needed, now));
+        through.keySet().retainAll(List.of(now.last().guard()));
+        add(now.last());
     }
 
-    static WrittenParts read(WireReader in) {
-        List<Part> parts = in.list(MOST_PARTS, Part::read);
-        WireReader.require(!parts.isEmpty() && parts.get(0).guard() != Anchor.UNKNOWN, "a writer has a guard");
-        WrittenParts written = new WrittenParts(parts.get(0));
-        parts.forEach(part -> written.through.put(part.guard(), part.through()));
-        return written;
+    /** Throws {@link HawserException} unless the log is sure to have it. The last part may have grown since the answer was made. */
+    static void requireKept(int shard, Part needed, Reply.History now) {
+        if (needed.guard() == now.last().guard() || now.parts().stream()
+                .anyMatch(part -> part.guard() == needed.guard() && part.through() >= needed.through())) {
+            return;
+        }
+        // A log's very first part has the history's own name, and is the first to leave the list.
+        Part oldest = now.parts().get(0);
+        throw HawserException.of(oldest.guard() != now.name() && needed.through() <= oldest.through()
+                ? HistoryGuard.TOO_MANY_RESTARTS
+                : Reply.Failure.of(ErrorCode.LOST_IN_RESTORE, "shard " + shard
+                        + " has been put back to an older copy, which may lack earlier writes; begin again once it is recovered"));
+    }
+
+    synchronized List<Part> parts() {
+        return through.entrySet().stream().map(part -> new Part(part.getKey(), part.getValue())).toList();
     }
 }

@@ -2,13 +2,16 @@ package dev.hawser.client;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
+import dev.hawser.api.Limits;
 import dev.hawser.api.Reply;
+import dev.hawser.api.Reply.History.Part;
 import dev.hawser.api.Request;
 import dev.hawser.api.ShardRange;
 import java.time.Duration;
@@ -21,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +44,7 @@ class ImporterTest {
     private int directory = Anchor.ORIGINAL;
     private boolean guards = true;
     private boolean silent;
+    private List<Part> parts = List.of();
 
     static Stream<Reply.Failure> slowComparisons() {
         return Stream.of(Reply.Failure.ofTheArchive("slow"), Reply.Failure.of(ErrorCode.OUTCOME_UNKNOWN, "no answer"));
@@ -178,7 +183,7 @@ class ImporterTest {
 
     @Test
     void aNodeThatHasYetToHearOfTheUpgradeReportsNoLossAndConfirmsNothing() throws InterruptedException {
-        Importer importer = importer(Duration.ofMillis(300), ImporterTest::stored);
+        Importer importer = importer(Duration.ZERO, ImporterTest::stored);
         add(importer, 10, 1);
         importer.flush();
         guards = false;
@@ -187,6 +192,68 @@ class ImporterTest {
         importer.finish();
         history++;
         assertEquals(ErrorCode.LOST_IN_RESTORE, assertThrows(HawserException.class, importer::finish).code());
+    }
+
+    /** The third event is stored already, and the tenant is unfrozen after its first refusal. */
+    @Test
+    void noSkippedEventIsOvertakenIfItsRefusalCanBeLifted() throws InterruptedException {
+        List<String> skipped = new ArrayList<>();
+        Importer importer = over((request, onReply) -> {
+            Request.Append append = (Request.Append) request;
+            assertNull(Limits.check(append));
+            if (append.events().stream().allMatch(event -> event.id().equals("e3"))) {
+                onReply.accept(stored(0));
+            } else if (skipped.isEmpty() || append.expectedVersion() != Request.Append.ANY_VERSION) {
+                onReply.accept(
+                        Reply.Failure.of(skipped.isEmpty() ? ErrorCode.FROZEN : ErrorCode.VERSION_CONFLICT, "no"));
+            } else {
+                onReply.accept(stored(append.events().size()));
+            }
+        }, Duration.ZERO).skipping(refusal -> skipped.add(refusal.number() + " " + refusal.failure().code().code()));
+        for (int events : List.of(3, 1)) {
+            add(importer, events, 1);
+            importer.flush();
+        }
+        assertEquals(List.of("1 frozen", "2 frozen", "4 frozen"), skipped);
+        assertEquals(0, importer.written());
+    }
+
+    @Test
+    void theTextOfTheWidestGuardFitsARequest() {
+        HistoryGuard guard = new HistoryGuard((request, onReply) -> onReply.accept(new Reply.History(-7, -7, true,
+                List.of(new Part(-1 - ((Request.History) request).shard() % 512, 10_000_000_000L)))), "key", false);
+        guard.learn(IntStream.range(0, 4096).boxed().toList()).join();
+        assertTrue(guard.text().length() < 60_000, () -> guard.text().length() + " characters");
+        HistoryGuard next = new HistoryGuard((request, onReply) -> {}, "key", false);
+        assertTrue(next.resume(guard.text()));
+        assertEquals(guard.reliances(), next.reliances());
+    }
+
+    @Test
+    void moreRestartsThanALogListsAreNotCalledAPutBack() throws InterruptedException {
+        Importer importer = importer(Duration.ofMinutes(1), ImporterTest::stored);
+        parts = List.of(new Part(history, 50));
+        add(importer, 10, 1);
+        importer.flush();
+        parts = IntStream.range(100, 116).mapToObj(start -> new Part(start, start)).toList();
+        assertEquals(HistoryGuard.TOO_MANY_RESTARTS, assertThrows(HawserException.class, importer::finish).failure());
+        parts = IntStream.range(10, 26).mapToObj(start -> new Part(start, start)).toList();
+        assertTrue(assertThrows(HawserException.class, importer::finish).getMessage().contains("has been put back"));
+    }
+
+    @Test
+    void aQuestionWhoseSendingThrewIsAskedAgain() {
+        silent = true;
+        HistoryGuard guard = new HistoryGuard((request, onReply) -> {
+            if (silent) {
+                throw new IllegalStateException("no way to send");
+            }
+            onReply.accept(new Reply.History(history, directory, guards));
+        }, "key", false);
+        assertTrue(guard.learn(List.of(0)).isCompletedExceptionally());
+        silent = false;
+        assertTrue(guard.learn(List.of(0)).isDone());
+        assertEquals(1, guard.reliances().size());
     }
 
     private Importer importer(Duration patience, IntFunction<Reply> answer) {
@@ -202,7 +269,10 @@ class ImporterTest {
             if (!(request instanceof Request.Write write)) {
                 onReply.accept(request instanceof Request.Locate
                         ? new Reply.Located(new ShardRange(0, 1, 1))
-                        : silent ? DOWN : new Reply.History(history, directory, guards));
+                        : silent
+                                ? DOWN
+                                : new Reply.History(history, directory, guards,
+                                        parts.isEmpty() ? List.of(new Part(history, 0)) : parts));
             } else if (write.guard().isNone() || write.guard().history() == history) {
                 writes.accept(request, onReply);
             } else {

@@ -7,40 +7,51 @@ import dev.hawser.client.HawserException;
 import dev.hawser.client.HistoryGuard;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the sink write only while its shards have had no restore or recovery but those that its settings name. Any other may have lost
- * records whose offsets are committed. The settings hold that name because Connect keeps nothing else for a sink across a restart.
+ * records whose offsets are committed. The settings hold that name because they outlast a reset of the offsets.
  */
 final class Clearance {
+    static final class UnacceptedException extends ConnectException {
+        private static final long serialVersionUID = 1;
+
+        private UnacceptedException(String name) {
+            super("lost_in_restore: Hawser has been through a restore or a recovery, which may have lost"
+                    + " records whose offsets are committed. Unless this connector is new, stop it, and reset its offsets or"
+                    + " move them back to before the loss. Then set " + HawserSinkConnector.HISTORY + " to " + name);
+        }
+    }
+
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(30);
     /** The answers to the call {@code access} for a credential that writes, reads and writes, or is an admin's. */
     private static final List<Integer> WRITERS = List.of(1, 2, 3);
-    private static final Reply.Failure PUT_BACK = Reply.Failure.of(ErrorCode.UNAVAILABLE,
-            "a shard has been put back to an older copy, which may lack stored records; run 'hawser node vouch --accept-loss --put-back'");
 
     private final HawserClient client;
     private final String tenant;
     private final boolean anyTenant;
     private final String accepted;
+    private final WriteMarks marks;
     private HistoryGuard guard;
-    private boolean granted;
-    private boolean isWithdrawn;
-    private @Nullable CompletableFuture<Void> check;
+    private @Nullable CompletableFuture<Map<TopicPartition, WriteMark>> check;
+    private boolean knowsShards;
     private long checkedAt;
 
     /** @param anyTenant whether {@code tenant} has a placeholder, so that every shard counts */
-    Clearance(HawserClient client, String tenant, boolean anyTenant, String accepted) {
+    Clearance(HawserClient client, String tenant, boolean anyTenant, String accepted, WriteMarks marks) {
         this.client = client;
         this.tenant = tenant;
         this.anyTenant = anyTenant;
         this.accepted = accepted;
+        this.marks = marks;
         guard = new HistoryGuard(client, true);
     }
 
@@ -52,27 +63,30 @@ final class Clearance {
      */
     @Nullable
     HistoryGuard await(Duration most) throws InterruptedException {
-        if (check == null && (!granted || System.nanoTime() - checkedAt >= RECHECK_NANOS)) {
-            check = granted ? guard.confirm() : shards().thenCompose(guard::learn);
+        boolean granted = marks.allow(guard);
+        if (check == null && !granted) {
+            check = marks.handTo(guard,
+                    knowsShards ? CompletableFuture.completedFuture(null) : shards().thenCompose(guard::learn));
+        } else if (check == null && System.nanoTime() - checkedAt >= RECHECK_NANOS) {
+            check = guard.confirm().thenApply(confirmed -> Map.of());
         }
         try {
             if (check != null && (!granted || check.isDone())) {
-                check.get(most.toNanos(), TimeUnit.NANOSECONDS);
+                Map<TopicPartition, WriteMark> handed = check.get(most.toNanos(), TimeUnit.NANOSECONDS);
                 endCheck();
+                knowsShards = true;
                 requireAccepted(Histories.name(guard));
-                if (isWithdrawn) {
-                    withdraw();
-                    throw HawserException.of(PUT_BACK);
-                }
-                granted = true;
+                marks.trust(guard, handed);
             }
-            return guard;
+            return marks.allow(guard) ? guard : null;
         } catch (TimeoutException notYet) {
             return null;
         } catch (ExecutionException e) {
             endCheck();
             if (!(e.getCause() instanceof HawserException refusal)) {
                 throw new ConnectException(e);
+            } else if (!granted && refusal.failure().equals(HistoryGuard.TOO_MANY_RESTARTS)) {
+                throw WriteMarks.doubt("all of a shard's members have restarted more often than its log lists");
             } else if (!isTemporary(refusal.failure())) {
                 throw BatchWriter.refusalOfAll(tenant, refusal.failure());
             }
@@ -84,11 +98,13 @@ final class Clearance {
         return refusal.code().isPassing() || refusal.code() == ErrorCode.LOST_IN_RESTORE;
     }
 
-    /** A shard is in another history. All are asked anew, so that the task can fail with the name of what they have now. A put-back has one only once it is recovered. */
+    /**
+     * A shard is in another history. All are asked anew, so that the task can fail with the name of what they have now. It gives none
+     * while a shard that was put back has yet to be recovered, which changes that name.
+     */
     void withdraw() {
         guard = new HistoryGuard(client, true);
-        granted = false;
-        isWithdrawn = true;
+        knowsShards = false;
         check = null;
     }
 
@@ -113,11 +129,7 @@ final class Clearance {
 
     private void requireAccepted(String name) {
         if (!name.equals(accepted)) {
-            throw new ConnectException(
-                    "lost_in_restore: Hawser has been through a restore or a recovery, which may have lost"
-                            + " records whose offsets are committed. Unless this connector is new, stop it, and reset its offsets or"
-                            + " move them back to before the loss. Then set " + HawserSinkConnector.HISTORY + " to "
-                            + name);
+            throw new UnacceptedException(name);
         }
     }
 }

@@ -16,18 +16,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@link Histories history} in which a source has copied its events, which goes with each offset. Without transactions, Kafka may
  * have events past the last offset that was committed, so a cursor that a recovery has kept does not show that it kept them all.
+ * Nor does catching up, since the task may have begun after a put-back, whose recovery comes later.
  */
 final class CopiedHistory {
     private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final HawserClient client;
     private final @Nullable String tenant;
+    private final boolean acceptLoss;
     private String name;
-    /** Whether the cursor can be left to tell of a loss, as once it has passed all that earlier tasks may have copied. */
-    private boolean cursorTells;
     private boolean checked;
     private @Nullable CompletableFuture<String> check;
-    private boolean wasCaughtUp;
     private long checkedAt;
 
     /** @param tenant null for all */
@@ -35,7 +34,7 @@ final class CopiedHistory {
         this.client = client;
         this.tenant = tenant;
         name = ofOffset;
-        cursorTells = acceptLoss;
+        this.acceptLoss = acceptLoss;
     }
 
     String name() {
@@ -47,11 +46,9 @@ final class CopiedHistory {
      *
      * @throws HawserException with {@code LOST_IN_RESTORE} if Kafka may hold lost events
      */
-    boolean allows(boolean caughtUp, Duration most) throws InterruptedException {
-        if (check == null
-                && (!checked || (caughtUp && !cursorTells) || System.nanoTime() - checkedAt >= RECHECK_NANOS)) {
+    boolean allows(Duration most) throws InterruptedException {
+        if (check == null && (!checked || System.nanoTime() - checkedAt >= RECHECK_NANOS)) {
             HistoryGuard guard = new HistoryGuard(client, false);
-            wasCaughtUp = caughtUp;
             check = Histories.shards(client, tenant).thenCompose(guard::learn).thenApply(all -> Histories.name(guard));
         }
         try {
@@ -79,13 +76,12 @@ final class CopiedHistory {
     }
 
     private void take(String now) {
-        if (!now.equals(name) && !cursorTells) {
+        if (!now.equals(name) && !acceptLoss) {
             throw HawserException.of(Reply.Failure.of(ErrorCode.LOST_IN_RESTORE,
                     "there has been a restore or a recovery since this connector's last offset, if it has one,"
                             + " and without exactly.once.support=required it may have copied more than that shows"));
         }
         name = now;
-        cursorTells |= wasCaughtUp;
         checked = true;
         check = null;
         checkedAt = System.nanoTime();

@@ -56,7 +56,7 @@ final class FeedReader implements AutoCloseable {
     /** The next records, or none after a short wait. */
     List<SourceRecord> next() throws InterruptedException {
         try {
-            if (!exactlyOnce && !history.allows(follower != null && follower.currentAt() != null, WAIT)) {
+            if (!exactlyOnce && !history.allows(WAIT)) {
                 return List.of();
             }
             if (follower == null) {

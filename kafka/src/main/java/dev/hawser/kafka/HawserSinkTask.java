@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
@@ -60,11 +59,14 @@ public final class HawserSinkTask extends SinkTask {
         UnsafeSettings.refuse(UnsafeSettings.ofSink(settings));
         mapper = new RecordMapper(config, settings);
         client = Settings.connect(config);
-        claims = new TopicClaims(client, config.getString(HawserSinkConnector.HISTORY));
-        partitions = new Partitions(WorkerConsumer.of(context), claims);
+        String tenant = config.getString(Settings.TENANT);
+        String history = config.getString(HawserSinkConnector.HISTORY);
+        claims = new TopicClaims(client, history);
+        WriteMarks marks = new WriteMarks(String.join("\n", client.cluster(), history, tenant));
+        partitions = new Partitions(WorkerConsumer.of(context), claims, marks);
         badRecords = new BadRecords(context, partitions, settings);
-        clearance = new Clearance(client, config.getString(Settings.TENANT), mapper.recordsChooseTenant(),
-                config.getString(HawserSinkConnector.HISTORY));
+        clearance = new Clearance(client, tenant, mapper.recordsChooseTenant(), history, marks);
+        context.timeout(RETRY_MILLIS);
     }
 
     @Override
@@ -95,21 +97,36 @@ public final class HawserSinkTask extends SinkTask {
     }
 
     private void take(Collection<SinkRecord> records) {
-        Set<TopicPartition> remade = partitions().remade();
-        for (TopicPartition partition : remade) {
-            LOG.warn("The topic of {} was deleted and created again, so it is read from its start", partition);
-            context.offset(partition, 0);
-        }
-        batcher.add(partitions().label(records, remade), System.nanoTime());
-        batcher.rewind(remade);
+        Map<TopicPartition, Long> rewinds = partitions().rewinds();
+        context.offset(rewinds);
+        batcher.add(partitions().label(records, rewinds.keySet()), System.nanoTime());
+        batcher.rewind(rewinds.keySet());
     }
 
     private Partitions partitions() {
         return Objects.requireNonNull(partitions);
     }
 
+    /** Null while the task may not write. */
+    private @Nullable HistoryGuard clear() throws InterruptedException {
+        List<TopicClaims.Claim> ofTopics = partitions().claims(Objects.requireNonNull(mapper));
+        try {
+            HistoryGuard guard = Objects.requireNonNull(clearance).await(TURN);
+            if (guard != null) {
+                Objects.requireNonNull(claims).askAhead(ofTopics);
+            }
+            return guard;
+        } catch (Clearance.UnacceptedException failure) {
+            // The operator's next step erases the notes, and with them the verdicts.
+            if (!partitions().isEmpty() && Objects.requireNonNull(claims).restore(ofTopics, TURN)) {
+                throw failure;
+            }
+            return null;
+        }
+    }
+
     private void work() throws InterruptedException {
-        HistoryGuard guard = Objects.requireNonNull(clearance).await(TURN);
+        HistoryGuard guard = clear();
         if (guard == null || !batcher.isDue()) {
             return;
         }
@@ -152,7 +169,7 @@ public final class HawserSinkTask extends SinkTask {
 
     @Override
     public Map<TopicPartition, OffsetAndMetadata> preCommit(Map<TopicPartition, OffsetAndMetadata> delivered) {
-        return partitions().noted(batcher.committable(delivered));
+        return partitions().toCommit(batcher.committable(delivered), delivered.keySet());
     }
 
     /** An append that is left under way does no harm: all before it in its stream are stored, and its ids are known again. */

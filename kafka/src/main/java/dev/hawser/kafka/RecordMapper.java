@@ -186,10 +186,19 @@ final class RecordMapper {
         }
     }
 
-    /** Each Kafka cluster has its own claims, since an earlier release gave plain ids to the topics of all. */
     TopicClaims.Claim claim(Write write) {
-        return new TopicClaims.Claim(write.tenant, topic(write.source.record(), "@" + write.source.clusterId()),
+        return claim(write.tenant, write.source.record().originalTopic(), write.source.clusterId(),
                 write.source.topicId());
+    }
+
+    /** Null if records choose their tenant. */
+    TopicClaims.@Nullable Claim claim(String topic, String clusterId, String topicId) {
+        return recordsChooseTenant() ? null : claim(tenant.text(), topic, clusterId, topicId);
+    }
+
+    /** Each Kafka cluster has its own claims, since an earlier release gave plain ids to the topics of all. */
+    private TopicClaims.Claim claim(String ofTenant, String topic, String clusterId, String topicId) {
+        return new TopicClaims.Claim(ofTenant, topic(topic, "@" + clusterId), topicId);
     }
 
     /** The write's event, if another topic has claimed the name of its own. */
@@ -201,13 +210,14 @@ final class RecordMapper {
 
     /** Stored events have these ids, so the form can never change. */
     private String id(SinkRecord record, String topicSuffix) {
-        return topic(record, topicSuffix) + ":" + record.originalKafkaPartition() + ":" + record.originalKafkaOffset()
+        return topic(record.originalTopic(), topicSuffix) + ":" + record.originalKafkaPartition() + ":"
+                + record.originalKafkaOffset()
                 + (record.timestamp() == null ? "" : ":" + record.timestamp());
     }
 
-    private String topic(SinkRecord record, String suffix) {
-        int generation = generations.getOrDefault(record.originalTopic(), 1);
-        String topic = record.originalTopic() + (generation == 1 ? "" : "#" + generation) + suffix;
+    private String topic(String name, String suffix) {
+        int generation = generations.getOrDefault(name, 1);
+        String topic = name + (generation == 1 ? "" : "#" + generation) + suffix;
         return topic.length() > LONGEST_TOPIC
                 ? "#" + UUID.nameUUIDFromBytes(topic.getBytes(StandardCharsets.UTF_8))
                 : topic;

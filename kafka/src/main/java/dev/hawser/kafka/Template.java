@@ -11,6 +11,7 @@ final class Template<T> {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]*)}");
 
     private final List<Function<T, String>> parts = new ArrayList<>();
+    private final String text;
     private final boolean constant;
 
     /** Throws {@link IllegalArgumentException} for a malformed text, as {@code fields} must for an unknown name. */
@@ -24,16 +25,21 @@ final class Template<T> {
             parts.add(fields.apply(found.group(1)));
         }
         addLiteral(text.substring(end));
+        this.text = text;
         constant = end == 0;
     }
 
-    private void addLiteral(String text) {
-        if (text.contains("{") || text.contains("}")) {
+    private void addLiteral(String literal) {
+        if (literal.contains("{") || literal.contains("}")) {
             throw new IllegalArgumentException("its braces do not pair up");
         }
-        if (!text.isEmpty()) {
-            parts.add(source -> text);
+        if (!literal.isEmpty()) {
+            parts.add(source -> literal);
         }
+    }
+
+    String text() {
+        return text;
     }
 
     boolean isConstant() {

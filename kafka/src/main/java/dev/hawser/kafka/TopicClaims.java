@@ -7,13 +7,21 @@ import dev.hawser.api.Reply;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +36,16 @@ final class TopicClaims {
 
     static final String NO_MEMO = "-";
 
+    /** Stands for the id of a topic whose claim was lost. */
+    private static final String EARLIER = "an earlier topic";
+    private static final long AHEAD_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private final HawserClient client;
     private final String history;
     private final Map<String, String> memos = new ConcurrentHashMap<>();
     private final Map<Claim, CompletableFuture<Verdict>> verdicts = new HashMap<>();
+    private final Set<Claim> askedAhead = new HashSet<>();
+    private long askedAheadAt = System.nanoTime();
 
     TopicClaims(HawserClient client, String history) {
         this.history = history;
@@ -67,6 +81,55 @@ final class TopicClaims {
                 return verdict;
             });
         });
+    }
+
+    /** Waits for none of them. Otherwise a topic that sends no record would leave its name to the next. */
+    void askAhead(List<Claim> claims) {
+        if (System.nanoTime() - askedAheadAt >= AHEAD_NANOS) {
+            askedAheadAt = System.nanoTime();
+            askedAhead.clear();
+            forgetPassing();
+        }
+        for (Claim claim : claims) {
+            if (askedAhead.add(claim)) {
+                var unused = ask(claim);
+            }
+        }
+    }
+
+    /**
+     * After a recovery, which may have lost an earlier topic's claim and kept a later one's events: takes the name of each later topic
+     * that it knows, lest the replay get other ids. Returns false if that is not done within the time.
+     *
+     * @param assigned those whose verdict may be in a memo
+     */
+    boolean restore(List<Claim> assigned, Duration most) throws InterruptedException {
+        forgetPassing();
+        List<CompletableFuture<Verdict>> taken = Stream.concat(assigned.stream(), verdicts.keySet().stream())
+                .filter(this::isLater).toList().stream().map(later -> verdicts
+                        .computeIfAbsent(new Claim(later.tenant, later.name, EARLIER), this::make))
+                .toList();
+        try {
+            CompletableFuture.allOf(taken.toArray(CompletableFuture<?>[]::new)).get(most.toNanos(),
+                    TimeUnit.NANOSECONDS);
+        } catch (TimeoutException notYet) {
+            return false;
+        } catch (ExecutionException e) {
+            throw new ConnectException(e);
+        }
+        for (CompletableFuture<Verdict> each : taken) {
+            Reply.Failure refusal = each.join().refusal;
+            if (refusal != null && refusal.code().isPassing()) {
+                throw HawserException.of(refusal);
+            }
+        }
+        return true;
+    }
+
+    private boolean isLater(Claim claim) {
+        CompletableFuture<Verdict> verdict = verdicts.get(claim);
+        return memo(claim.topicId).equals(memoOf(claim, false))
+                || (verdict != null && verdict.isDone() && !verdict.join().isFirst);
     }
 
     /** It holds for one tenant, in one history of one cluster. */

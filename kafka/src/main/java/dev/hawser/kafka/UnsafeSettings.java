@@ -3,6 +3,7 @@ package dev.hawser.kafka;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigException;
 
 /**
@@ -12,6 +13,7 @@ import org.apache.kafka.common.config.ConfigException;
 final class UnsafeSettings {
     private static final String BYTES = "org.apache.kafka.connect.converters.ByteArrayConverter";
     private static final List<String> CONVERTERS = List.of("key.converter", "value.converter", "header.converter");
+    private static final List<String> SAFE_RESETS = List.of("earliest", "none");
 
     private UnsafeSettings() {}
 
@@ -27,7 +29,7 @@ final class UnsafeSettings {
                     "Remove consumer.override.enable.auto.commit, which commits the offsets of records that are not stored");
         }
         String reset = "consumer.override.auto.offset.reset";
-        if (has(settings, reset) && !is(settings, reset, "earliest") && !is(settings, reset, "none")) {
+        if (has(settings, reset) && SAFE_RESETS.stream().noneMatch(safe -> is(settings, reset, safe))) {
             problems.add("Remove " + reset
                     + ", with which records are skipped after a reset of the offsets, and in a new partition;"
                     + " to begin at a topic's end, create the connector stopped, and set its offsets");
@@ -63,6 +65,20 @@ final class UnsafeSettings {
         return problems;
     }
 
+    /** Of a sink task's consumer, which has the worker's settings where the connector has none. */
+    static List<String> ofConsumer(String offsetReset, boolean commitsByItself) {
+        List<String> problems = new ArrayList<>();
+        if (!SAFE_RESETS.contains(offsetReset)) {
+            problems.add("Set consumer.override.auto.offset.reset to earliest, since the worker's " + offsetReset
+                    + " skips records");
+        }
+        if (commitsByItself) {
+            problems.add(
+                    "Set consumer.override.enable.auto.commit to false, or the worker commits the offsets of records that are not stored");
+        }
+        return problems;
+    }
+
     /** The task never sees such a record, and Connect does not wait for its dead letter. */
     private static boolean connectMayRefuse(Map<String, String> settings) {
         return has(settings, "transforms") || CONVERTERS.stream()
@@ -78,7 +94,7 @@ final class UnsafeSettings {
     static List<String> ofSource(Map<String, String> settings) {
         List<String> problems = new ArrayList<>();
         if (!has(settings, "value.converter")
-                || (uses(settings, "value.converter", "String") && !has(settings, "transforms"))) {
+                || (uses(settings, "value.converter", "String") && !mayMakeText(settings))) {
             problems.add("Set value.converter, usually to " + BYTES
                     + ". StringConverter, which may be the worker's default, writes none of an event's data");
         }
@@ -97,6 +113,14 @@ final class UnsafeSettings {
                     "Set producer.override.enable.idempotence to true, or " + inFlight + " lets events change places");
         }
         return problems;
+    }
+
+    /** Of Kafka's own transformations, only {@code Cast} makes text of a value's bytes. */
+    private static boolean mayMakeText(Map<String, String> settings) {
+        return has(settings, "transforms") && Stream.of(String.valueOf(settings.get("transforms")).split(",", -1))
+                .map(name -> String.valueOf(settings.get("transforms." + name.trim() + ".type")).trim())
+                .anyMatch(type -> type.endsWith("Cast$Value")
+                        || (type.contains(".") && !type.startsWith("org.apache.kafka.")));
     }
 
     /** For a task, whose connector may have been created before its settings were checked. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class PartitionsTest {
     private static final TopicPartition BILLS = new TopicPartition("bills", 0);
 
+    private long position = 3;
     private Uuid topicId = new Uuid(1, 1);
     private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
     private final WorkerConsumer consumer = new WorkerConsumer(new MockConsumer<byte[], byte[]>("earliest") {
@@ -25,23 +26,60 @@ class PartitionsTest {
         public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
             return committed;
         }
+
+        @Override
+        public synchronized long position(TopicPartition partition) {
+            return position;
+        }
     }, new Metadata(0, 0, 0, new LogContext(), new ClusterResourceListeners()) {
         @Override
         public Map<String, Uuid> topicIds() {
             return Map.of(BILLS.topic(), topicId);
         }
     });
+    private final Partitions partitions = new Partitions(consumer, new TopicClaims(null, Histories.ORIGINAL),
+            new WriteMarks("sink"));
+
+    private void open() {
+        committed = Map.of(BILLS, new OffsetNote(consumer.clusterId(), topicId.toString(), TopicClaims.NO_MEMO,
+                new TreeSet<>(Set.of(4L, 9L))).at(3, TopicClaims.NO_MEMO, WriteMark.digest("sink", List.of())));
+        partitions.open(List.of(BILLS));
+    }
+
+    @Test
+    void aPartitionWhoseRecordsHaveYetToComeAgainKeepsItsNote() {
+        open();
+        assertEquals(committed, partitions.toCommit(Map.of(), Set.of(BILLS)));
+    }
 
     @Test
     void aTopicThatIsMadeAgainBeforeTheFirstDeliveryIsReadFromItsStart() {
-        committed = Map.of(BILLS, new OffsetNote(consumer.clusterId(), topicId.toString(), TopicClaims.NO_MEMO,
-                new TreeSet<>()).at(3, TopicClaims.NO_MEMO));
-        Partitions partitions = new Partitions(consumer, new TopicClaims(null, Histories.ORIGINAL));
-        partitions.open(List.of(BILLS));
-
+        open();
         committed = Map.of();
         topicId = new Uuid(2, 2);
-        assertEquals(Set.of(BILLS), partitions.remade());
-        assertEquals(Set.of(), partitions.remade());
+        assertReadsTwiceFromTheStart();
+    }
+
+    @Test
+    void soIsOneWhoseNoteWentWithItDuringARebalance() {
+        open();
+        assertEquals(Map.of(), partitions.rewinds());
+        partitions.close(List.of(BILLS));
+        committed = Map.of();
+        topicId = new Uuid(2, 2);
+        position = 0;
+        partitions.open(List.of(BILLS));
+        assertReadsTwiceFromTheStart();
+    }
+
+    /** The first records that come may have been fetched from the old topic. */
+    private void assertReadsTwiceFromTheStart() {
+        for (int pass = 0; pass < 2; pass++) {
+            assertEquals(Map.of(BILLS, 0L), partitions.rewinds());
+            position = 0;
+            assertEquals(Map.of(), partitions.rewinds());
+            position = 500;
+        }
+        assertEquals(Map.of(), partitions.rewinds());
     }
 }

@@ -16,7 +16,7 @@ class PutBackIT extends Rig {
     private static final String SOURCE = "late-source";
 
     @Test
-    void aRunningSinkWritesNoMoreButConnectorsThatStartThenDo() throws Throwable {
+    void sinksWriteNoMoreAndASourceIsToldByTheRecovery() throws Throwable {
         try (Hawser own = new Hawser(dir.resolve("put-back"), "cluster", "up", "--nodes", "1", "--shards", "1")) {
             List.of(RUNNING, LATE, SOURCE).forEach(name -> own.createTenant(name, 1));
             own.putBackAfter(() -> {
@@ -35,7 +35,7 @@ class PutBackIT extends Rig {
                 worker.call("DELETE", "/connectors/" + SOURCE + "/offsets", null);
             });
             broker.send(RUNNING, "a", "2");
-            eventually(() -> assertTrue(worker.process.log().contains("has been put back")));
+            eventually(() -> assertTrue(hasWaited(RUNNING)));
             broker.send(LATE, "a", "2");
             worker.resume(LATE);
             worker.resume(SOURCE);
@@ -44,15 +44,26 @@ class PutBackIT extends Rig {
                 eventually(() -> assertTrue(hasFailed(SOURCE) || copies().size() > 1));
                 assertEquals(List.of("1"), copies(), "the source copies past the loss");
             });
-            KnownBug.shows("the sink writes past the loss", () -> {
-                eventually(() -> assertTrue(hasFailed(LATE) || broker.committedBy(LATE) > 1));
-                assertEquals(List.of(), own.data(LATE), "the sink writes past the loss");
-            });
+            eventually(() -> assertTrue(hasWaited(LATE) || broker.committedBy(LATE) > 1));
+            assertEquals(List.of(), own.data(LATE));
 
             own.admin("node", "vouch", "--accept-loss", "--put-back");
-            worker.awaitFailure(RUNNING, "lost_in_restore");
-            assertEquals(List.of(), own.data(RUNNING));
+            for (String sink : List.of(RUNNING, LATE)) {
+                String history = worker.awaitFailure(sink, "lost_in_restore")
+                        .replaceFirst("(?s).*hawser.history to (\\w+).*", "$1");
+                assertEquals(List.of(), own.data(sink));
+                worker.stop(sink);
+                worker.call("DELETE", "/connectors/" + sink + "/offsets", null);
+                worker.put(sink, own.sink(sink, "hawser.history=" + history));
+                worker.resume(sink);
+                eventually(() -> assertEquals(List.of("1", "2"), own.data(sink)));
+            }
+            worker.awaitFailure(SOURCE, "set hawser.accept.loss to true");
         }
+    }
+
+    private static boolean hasWaited(String sink) throws Exception {
+        return worker.process.log().lines().anyMatch(line -> line.contains(sink) && line.contains("has been put back"));
     }
 
     private static boolean hasFailed(String connector) throws Exception {

@@ -38,6 +38,7 @@ class SettingsIT extends Rig {
             sink   | header.converter=SimpleHeaderConverter           | look like numbers
             sink   | errors.tolerance=all value.converter=LongConverter | Set errors.log.enable
             source | value.converter=StringConverter                  | Set value.converter
+            source | transforms=r transforms.r.type=org.apache.kafka.connect.transforms.DropHeaders transforms.r.headers=a value.converter=StringConverter | Set value.converter
             source | value.converter                                  | Set value.converter
             source | hawser.tenant hawser.all.tenants=true hawser.topic={tenant}-{type} | Take {type} out
             source | errors.tolerance=all                             | leaves out events
