@@ -11,3 +11,5 @@
 | `bar-outlives-a-restart` | The voters' timers ended first, and they forgot their bars. | The candidate asks again before that. |
 | `copy-all-replacements-together` | Shards of unequal length passed for copies in turn. | A bound of a quarter, where it was a half |
 | `founding-is-not-recorded` | The rule for clusters below level 5 covers a shard with tenants. | A shard with none |
+| `listen-until-level` | Orders and heartbeats were delayed alike, so a node was level now and then. | Orders come later than heartbeats. |
+| `rival-only-at-the-end` | Asking for ever earlier entries finds the rival too, one entry a round. | 60 entries that nobody signs |

@@ -50,6 +50,20 @@ class BusyDirectoryTest {
         Stage.play(1, Shape.plain(10, 3, 1), s -> restartsBesideSignups(s, 200 * MILLI));
     }
 
+    /** Over a link that delays both alike, a node is level now and then by chance. */
+    @Test
+    void soDoTheyIfOrdersReachThemLaterThanHeartbeats() {
+        Stage.play(1, Shape.plain(10, 3, 1), s -> {
+            s.network.filter((from, to, message) -> {
+                if (message instanceof Message.Deltas) {
+                    s.world.scheduler.after(300 * MILLI, () -> s.deliver(from.machine, s.world.machine(to), message));
+                }
+                return !(message instanceof Message.Deltas);
+            });
+            restartsBesideSignups(s, 0);
+        });
+    }
+
     @Test
     void aCandidateThatLacksARevocationGetsNoPreVoteHoweverOftenItAsks() {
         Stage.play(s -> {

@@ -1,5 +1,6 @@
 package dev.hawser.sim.scenarios;
 
+import static dev.hawser.sim.world.Scheduler.MILLI;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -65,22 +66,31 @@ class ReturningMemberTest {
 
     /** They no longer know that their last entries are committed, so they sign only earlier ones. */
     @ParameterizedTest
-    @CsvSource({"3, 2, true", "3, 2, false", "1, 2, true", "3, 30, true"})
-    void soIsOneThatLeadsMembersWhoHaveCrashedSince(int lostTerms, int laterAppends, boolean restarts) {
-        play(lostTerms, laterAppends, true, restarts, s -> {
+    @CsvSource({"3, 2, true, 1", "3, 2, false, 1", "1, 2, true, 1", "3, 30, true, 1", "3, 2, true, 60"})
+    void soIsOneThatLeadsMembersWhoHaveCrashedSince(int lostTerms, int laterAppends, boolean restarts, int last) {
+        play(lostTerms, 9 + last, laterAppends, true, restarts, s -> {
             s.run(5 * SECOND);
-            s.send(s.leader(List.of(s.a, s.b, s.c, s.d)), s.newAppend());
-            long before = s.last(s.a).index();
-            s.until("all have it", () -> Stream.of(s.a, s.b, s.c, s.d).allMatch(node -> s.committed(node) > before));
+            Machine leader = s.leader(List.of(s.a, s.b, s.c, s.d));
+            long end = s.last(s.a).index() + last;
+            for (int sent = 0; sent < last; sent++) {
+                s.send(leader, s.newAppend());
+                s.run(MILLI / 10);
+            }
+            s.until("all have them", () -> Stream.of(s.a, s.b, s.c, s.d).allMatch(node -> s.committed(node) >= end));
             List.of(s.a, s.b, s.c, s.d).forEach(Machine::cutPower);
             List.of(s.a, s.b, s.c, s.d).forEach(Machine::start);
-            return 1;
+            return last;
         });
     }
 
-    /** {@code beforeItReturns} says how many events it has added. */
     private static void play(int lostTerms, int laterAppends, boolean knowsItsCommits, boolean restarts,
             ToIntFunction<Stage> beforeItReturns) {
+        play(lostTerms, 10, laterAppends, knowsItsCommits, restarts, beforeItReturns);
+    }
+
+    /** {@code beforeItReturns} says how many events it has added. */
+    private static void play(int lostTerms, int lostAppends, int laterAppends, boolean knowsItsCommits,
+            boolean restarts, ToIntFunction<Stage> beforeItReturns) {
         bothWays((s, named) -> {
             List<Machine> lost = List.of(s.a, s.b, s.c);
             List<Machine> members = s.nodes.subList(0, 5);
@@ -91,7 +101,7 @@ class ReturningMemberTest {
             Stage.Dam acks = s
                     .dam((_, to, message) -> !knowsItsCommits && to == s.e.node && message instanceof Message.Ack);
             loseTerms(s, members, lostTerms);
-            IntStream.range(0, 10).forEach(_ -> s.commit());
+            IntStream.range(0, lostAppends).forEach(_ -> s.commit());
             s.run(2 * SECOND);
 
             s.endChecks();
