@@ -16,6 +16,8 @@ public final class ArchivePace {
     /** Several leaders spend the same room, and trims give it back in large steps. */
     private static final int ROOM_LASTS_SECONDS = 60;
     private static final long LEAST_BYTES_A_SECOND = 256 << 10;
+    /** It takes a few reviews to see a backlog. So even an archive that keeps up allows only one slack a second, or this. */
+    private static final long LEAST_TOP_BYTES_A_SECOND = 64 << 20;
     /** An append is small if it takes no longer at the pace. */
     private static final long SMALL_NANOS = 250_000_000;
     /** Small appends that pass a debt get this part of the pace, so the debt still shrinks. */
@@ -40,7 +42,7 @@ public final class ArchivePace {
     ArchivePace(long now) {
         archivedAt = now - STOPPED_NANOS;
         heldAt = now - REMEMBERED_NANOS;
-        nextAt = now;
+        nextAt = now - SAVED_NANOS;
         nextPassAt = now;
     }
 
@@ -64,7 +66,7 @@ public final class ArchivePace {
         }
         hasArchived = false;
         credit = isBehind ? credit : slack;
-        nextAt = paces() ? nextAt : now;
+        nextAt = isSlowed() ? nextAt : now - SAVED_NANOS;
     }
 
     /** Takes what is left of the disks that commits need, or {@link Long#MAX_VALUE} if those are not filling */
@@ -72,8 +74,13 @@ public final class ArchivePace {
         room = bytes;
     }
 
-    private boolean paces() {
+    private boolean isSlowed() {
         return isBehind || room != Long.MAX_VALUE;
+    }
+
+    /** A node without an archive has no slack. */
+    private boolean paces() {
+        return slack > 0 || isSlowed();
     }
 
     public void archived(long bytes, long now) {
@@ -90,7 +97,7 @@ public final class ArchivePace {
     /** For an append of this size, which waits if not. An append pays afterwards, so small ones may pass the debt of a large one. */
     boolean allows(long bytes, long now) {
         boolean holds = isInDebt(now) && (costNanos(bytes) > SMALL_NANOS || now - nextPassAt < 0);
-        heldAt = holds ? now : heldAt;
+        heldAt = holds && isSlowed() ? now : heldAt;
         return !holds;
     }
 
@@ -108,8 +115,9 @@ public final class ArchivePace {
     }
 
     private long costNanos(long bytes) {
-        return (long) (bytes * SECOND_NANOS / Math.max(LEAST_BYTES_A_SECOND,
-                Math.min(isBehind ? credit / SPENT_IN_SECONDS : Long.MAX_VALUE, room / ROOM_LASTS_SECONDS)));
+        long ofArchive = isBehind ? credit / SPENT_IN_SECONDS : Math.max(slack, LEAST_TOP_BYTES_A_SECOND);
+        return (long) (bytes * SECOND_NANOS
+                / Math.max(LEAST_BYTES_A_SECOND, Math.min(ofArchive, room / ROOM_LASTS_SECONDS)));
     }
 
     private static long after(long paidUntil, long cost, long now) {

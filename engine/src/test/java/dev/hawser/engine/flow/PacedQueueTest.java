@@ -1,5 +1,6 @@
 package dev.hawser.engine.flow;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
@@ -10,6 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How tenants share the least pace of the archive. Each sends one append at a time, which commits in a millisecond. */
 class PacedQueueTest {
@@ -82,5 +85,24 @@ class PacedQueueTest {
         Tenant heavy = new Tenant(200_000);
         runAtThePace(Stream.concat(Stream.generate(() -> new Tenant(4000)).limit(9), Stream.of(heavy)).toList());
         assertTrue(heavy.bytes > PACED_BYTES / 20, heavy.bytes + " bytes");
+    }
+
+    /** It takes a few reviews to see that archiving is behind, and a small disk could be full by then. */
+    @ParameterizedTest
+    @CsvSource({"64, false", "4096, true"})
+    void appendsTakeAboutOneSlackASecondWhileTheArchiveKeepsUp(long slackMebibytes, boolean isUnhindered) {
+        Tenant heavy = new Tenant(1 << 20);
+        heavy.append();
+        for (; now < 10_000 * MILLI; now += MILLI) {
+            if (now % (1000 * MILLI) == 0) {
+                queue.archivePace.review(0, 0, slackMebibytes << 20, false, now);
+            }
+            IntStream.range(0, commits.size()).forEach(_ -> commits.remove().run());
+            queue.advance();
+        }
+        long perSecond = (heavy.bytes >> 20) / 10;
+        assertTrue(isUnhindered ? perSecond >= 1000 : perSecond >= 64 && perSecond < 2 * 64,
+                perSecond + " MiB a second");
+        assertFalse(queue.archivePace.holdsBack(now));
     }
 }
