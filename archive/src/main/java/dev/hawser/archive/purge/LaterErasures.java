@@ -5,119 +5,156 @@ import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.shard.ArchivedRemovals;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.topology.Eras;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
-import dev.hawser.protocol.quorum.RecoveryRecord;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the erasures that the archive has and a copy of a shard may lack, which a recovery from that copy must keep.
+ * Finds the erasures and expiries that the archive proves and a copy of a shard may lack, which a recovery from that copy must keep.
+ * {@link UnkeptErasures} finds the rest. Every call waits for the store, and throws {@link StoreException} if that fails.
  *
  * @param atOnce how many objects it reads side by side, since each erasure has a volume of its own. With 1 it starts no thread.
  */
-public record LaterErasures(ShardObjects objects, StoreGate gate, int atOnce) {
-    public static final String RETIRED = "it has erasures, and keys that are now retired signed it";
-
-    private record Listed(@Nullable ArchiveCertificate certificate, boolean isInForce, String damage) {}
+public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int atOnce) {
+    /** @param proved null unless keys in force have signed it */
+    private record Listed(@Nullable ArchiveStatement proved, String damage) {}
 
     /** {@code damage} says why there may be more, or is empty. */
-    public record Found(List<Removal> erasures, String damage) {}
+    public record Found(List<KeptRemoval> removals, String damage) {}
 
-    /**
-     * Of every branch that may have left the copy's log, but for those that its history has replaced: their streams may have been
-     * written since. It waits for the store, and throws {@link StoreException} if that fails.
-     */
-    public Found after(RecoveryRecord history, long commit) {
-        int shard = objects.shard();
+    /** Of every branch that may have left the copy's log, but for those that it has gone on without. */
+    public Found after(ChosenLog copy) {
         // A recovery from an older copy may have a shorter log.
-        long shared = gate
-                .recoveries(gate.catalog().recoveries(shard).stream().filter(item -> !item.isKnownTo(history)))
-                .stream().mapToLong(history::sharesThrough).reduce(commit, Math::min);
-        PageReader pages = new PageReader(shard, objects, PageReader.cacheForScans(1));
-        Set<Hash> covered = new HashSet<>();
-        // Apart, so that a thief's certificate hides no true one.
-        Set<Hash> doubted = new HashSet<>();
-        Set<Removal> found = new LinkedHashSet<>();
-        // A copy that no sound certificate held back has had an election since, and may have passed that index.
-        String damage = gate.catalog().certificates(shard).limit(1).filter(item -> Catalog.through(item) <= shared)
-                .map(item -> read(item).damage).findFirst().orElse("");
-        for (Listed listed : each(gate.catalog().certificates(shard).takeWhile(item -> Catalog.through(item) > shared),
-                this::read)) {
-            if (listed.certificate == null) {
-                damage = covered.isEmpty() && damage.isEmpty() ? listed.damage : damage;
-                continue;
-            }
-            ArchiveStatement statement = listed.certificate.statement();
-            if (!listed.isInForce) {
-                boolean isTip = !covered.contains(statement.base()) && doubted.add(statement.base());
-                doubted.add(statement.previous());
-                damage = isTip && damage.isEmpty() && hasErasures(statement, history, commit, pages)
-                        ? RETIRED
-                        : damage;
-                continue;
-            }
-            Base tip = covered.add(statement.base()) ? base(statement, history) : null;
-            covered.add(statement.previous());
-            if (tip != null && !history.replaces(tip.history().id())) {
-                ArchivedRemovals removals = new ArchivedRemovals(tip, pages);
-                found.addAll(
-                        each(removals.erasuresAfter(Math.min(commit, history.sharesThrough(tip.history()))).stream(),
-                                index -> removals.erasureAt(objects.cluster(), index)));
+        long shared = gate.recoveries(gate.catalog().recoveries(objects.shard()).stream()).stream()
+                .filter(other -> !copy.hasGoneOnWithout(other)).mapToLong(copy.history()::sharesThrough)
+                .reduce(copy.sharedWithItsPast(), Math::min);
+        List<String> damage = new ArrayList<>();
+        Set<KeptRemoval> found = new LinkedHashSet<>();
+        for (Base tip : tips(certifiedAfter(shared, damage::add), damage::add)) {
+            if (!copy.hasGoneOnWithout(tip.history())) {
+                long both = Math.min(copy.commit(), copy.history().sharesThrough(tip.history()));
+                erasures(tip, both).stream().map(KeptRemoval::erasure).forEach(found::add);
+                Stream.ofNullable(Fetch.unlessDamaged(() -> expiries(tip, both, copy.last()), damage::add))
+                        .forEach(found::addAll);
             }
         }
-        return new Found(List.copyOf(found), damage);
+        return new Found(List.copyOf(found), damage.isEmpty() ? "" : damage.getFirst());
     }
 
-    /** A thief may have made that base, so none of them can be kept. */
-    private boolean hasErasures(ArchiveStatement statement, RecoveryRecord history, long commit, PageReader pages) {
-        return Boolean.TRUE.equals(Fetch.unlessDamaged(() -> {
-            Base tip = Fetch.patiently(() -> objects.base(statement.base()));
-            return !history.replaces(tip.history().id()) && !new ArchivedRemovals(tip, pages)
-                    .erasuresAfter(Math.min(commit, history.sharesThrough(tip.history()))).isEmpty();
-        }, _ -> {}));
-    }
-
-    private <T, R> List<R> each(Stream<T> items, Function<T, R> read) {
-        return (atOnce == 1 ? items.map(read) : items.gather(Gatherers.mapConcurrent(atOnce, read))).toList();
+    /** The newest first. One that fails its check matters only if none that is in force is newer. */
+    private List<ArchiveStatement> certifiedAfter(long index, Consumer<String> damage) {
+        // The newest counts at any index: a copy that it did not hold back has had an election since, and may have passed it.
+        Stream<ObjectStore.Item> items = Stream.concat(gate.catalog().certificates(objects.shard()).limit(1),
+                gate.catalog().certificates(objects.shard()).takeWhile(item -> Catalog.through(item) > index));
+        List<Listed> listed = each(items.distinct(), this::read);
+        listed.stream().takeWhile(each -> each.proved == null).map(Listed::damage).filter(why -> !why.isEmpty())
+                .forEach(damage);
+        return listed.stream().flatMap(each -> Stream.ofNullable(each.proved))
+                .filter(each -> each.end().index() > index).toList();
     }
 
     private Listed read(ObjectStore.Item item) {
         StringBuilder damage = new StringBuilder();
         ArchiveCertificate certificate = Fetch.unlessDamaged(() -> gate.certificate(objects.shard(), item),
                 damage::append);
-        return new Listed(certificate, certificate != null && gate.isInForce(certificate), damage.toString());
+        return new Listed(certificate != null && gate.isInForce(certificate) ? certificate.statement() : null,
+                damage.toString());
     }
 
-    /** Null if it is of a lost history that a purge has dropped. */
-    private @Nullable Base base(ArchiveStatement statement, RecoveryRecord history) {
-        try {
-            return Fetch.patiently(() -> objects.base(statement.base()));
-        } catch (StoreException failure) {
-            // Its certificates stay.
-            if (failure.kind() == StoreException.Kind.MISSING && !history.equals(RecoveryRecord.NONE)
-                    && PurgeMarks.begun(objects).findAny().isPresent() && !followsAKeptBase(statement, history)) {
-                return null;
+    /** Of each branch, the newest base that the store gives. */
+    private List<Base> tips(List<ArchiveStatement> certified, Consumer<String> damage) {
+        List<Base> tips = new ArrayList<>();
+        Set<Hash> covered = new HashSet<>();
+        Set<Hash> beforeLost = new HashSet<>();
+        for (ArchiveStatement each : certified) {
+            Base tip = covered.contains(each.base()) ? null : base(each.base());
+            if (tip != null) {
+                tips.add(tip);
+                covered.add(each.base());
             }
-            throw failure;
+            if (covered.contains(each.base())) {
+                covered.add(each.previous());
+                continue;
+            }
+            if (beforeLost.add(each.base()) && !wasDropped(each)) {
+                damage.accept("the archive has lost or changed " + objects.baseName(each.base()));
+            }
+            beforeLost.add(each.previous());
         }
+        return tips;
     }
 
-    /** A dropped history's bases go back to one of a history that was replaced. */
-    private boolean followsAKeptBase(ArchiveStatement statement, RecoveryRecord history) {
-        Base before = Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(statement.previous())), _ -> {});
-        return before != null && before.history().equals(history);
+    /** A purge leaves the certificates of a history that it drops. They go back past the purge's base, and not through it. */
+    private boolean wasDropped(ArchiveStatement lost) {
+        LastPurge purge = new LastPurge.Search(objects, gate, eras).find().orElse(null);
+        if (purge == null) {
+            return false;
+        }
+        ArchiveStatement oldest = lost;
+        for (Iterator<ArchiveCertificate> older = gate.certificates(objects.shard(), lost.end().index())
+                .iterator(); oldest.end().index() > purge.end().index() && older.hasNext();) {
+            ArchiveStatement next = older.next().statement();
+            oldest = next.base().equals(oldest.previous()) ? next : oldest;
+        }
+        if (oldest.end().index() <= purge.end().index()) {
+            return !oldest.end().equals(purge.end());
+        } else if (oldest.previous().equals(Hash.ZERO)) {
+            return true;
+        }
+        Base before = base(oldest.previous());
+        return before != null && before.end().index() < purge.end().index();
+    }
+
+    /** Null if it is lost or damaged. */
+    @Nullable
+    Base base(Hash digest) {
+        return Strays.unlessDamaged(() -> objects.base(digest));
+    }
+
+    /** Those of a base that come after an entry, in their order. */
+    List<Removal> erasures(Base base, long after) {
+        ArchivedRemovals removals = new ArchivedRemovals(base, pages());
+        return each(removals.erasuresAfter(after).stream(), index -> removals.erasureAt(objects.cluster(), index));
+    }
+
+    /** Each is cut to the copy's length. The copy's tail may be another, so each is also given without that. */
+    private List<KeptRemoval> expiries(Base base, long after, long last) {
+        PageReader pages = pages();
+        ArchivedLog log = new ArchivedLog(objects.cluster(), base, pages, pages);
+        return base.rulings().all().stream().<KeptRemoval>mapMulti((standing, kept) -> {
+            if (standing.index() > after && standing.ruling() instanceof Removal removal
+                    && removal.scope() == Removal.Scope.PREFIX) {
+                LongStream.of(last, after).map(end -> Math.min(end, removal.through())).filter(end -> end > 0)
+                        .distinct().forEach(end -> kept.accept(KeptRemoval.expiry(removal, log.slot(end).position())));
+            }
+        }).toList();
+    }
+
+    private PageReader pages() {
+        return new PageReader(objects.shard(), objects, PageReader.cacheForScans(1));
+    }
+
+    <T, R> List<R> each(Stream<T> items, Function<T, R> read) {
+        return (atOnce == 1 ? items.map(read) : items.gather(Gatherers.mapConcurrent(atOnce, read))).toList();
     }
 }

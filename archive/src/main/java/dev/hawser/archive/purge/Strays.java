@@ -75,15 +75,14 @@ public final class Strays {
 
     static List<LogPosition> entries(ShardObjects objects, ObjectId object) {
         byte[] bytes = objects.read(object, 0, 2 * Volume.MAX_BYTES);
+        if (object.number() == 0) {
+            return ChainPage.links(objects.cluster(), bytes).stream().map(ChainPage.Link::position).toList();
+        }
         List<LogPosition> entries = new ArrayList<>();
         for (WireReader in = new WireReader(bytes); in.hasMore();) {
-            if (object.number() == 0) {
-                ChainPage.read(objects.cluster(), in).links().forEach(link -> entries.add(link.position()));
-            } else {
-                BodyPage page = BodyPage.read(bytes, in);
-                IntStream.range(0, page.size())
-                        .forEach(at -> entries.add(PurgedPage.entry(objects.cluster(), page.reader(at)).position()));
-            }
+            BodyPage page = BodyPage.read(bytes, in);
+            IntStream.range(0, page.size())
+                    .forEach(at -> entries.add(PurgedPage.entry(objects.cluster(), page.reader(at)).position()));
         }
         return entries;
     }

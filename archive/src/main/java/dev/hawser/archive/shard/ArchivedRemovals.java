@@ -1,6 +1,7 @@
 package dev.hawser.archive.shard;
 
 import dev.hawser.archive.pages.PageReader;
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.table.Row;
 import dev.hawser.archive.table.Tables;
 import dev.hawser.protocol.archive.Base;
@@ -49,6 +50,10 @@ public record ArchivedRemovals(Base base, PageReader heads) implements Coverage 
 
     /** The one at such an index. From any thread. */
     public Removal erasureAt(Hash cluster, long index) {
-        return (Removal) ((RulingEntry) new ArchivedLog(cluster, base, heads, heads).entry(index).body()).ruling();
+        if (new ArchivedLog(cluster, base, heads, heads).entry(index).body() instanceof RulingEntry entry
+                && entry.ruling() instanceof Removal removal && removal.scope() == Removal.Scope.STREAM) {
+            return removal;
+        }
+        throw StoreException.wrong("heads of shard " + base.shard(), "entry " + index + " is no erasure");
     }
 }

@@ -71,11 +71,7 @@ public final class VolumeContents {
 
     /** The chain of a volume by tenant. */
     public static List<ChainPage.Link> links(ShardObjects objects, Base base) {
-        List<ChainPage.Link> links = new ArrayList<>();
-        for (WireReader in = new WireReader(objects.page(StoredVolume.of(base).objects().getFirst())); in.hasMore();) {
-            links.addAll(ChainPage.read(objects.cluster(), in).links());
-        }
-        return links;
+        return ChainPage.links(objects.cluster(), objects.page(StoredVolume.of(base).objects().getFirst()));
     }
 
     private List<Expected> byTenant(IndexTables index, long first, long last) {

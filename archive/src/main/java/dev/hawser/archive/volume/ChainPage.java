@@ -57,6 +57,15 @@ public record ChainPage(long volumeEnd, List<Link> links) implements PageReader.
         return new PageReader.Kind<>(ChainPage.class, page -> read(cluster, new WireReader(page)));
     }
 
+    /** Of all the pages of an object. */
+    public static List<Link> links(Hash cluster, byte[] object) {
+        List<Link> links = new ArrayList<>();
+        for (WireReader in = new WireReader(object); in.hasMore();) {
+            links.addAll(read(cluster, in).links());
+        }
+        return links;
+    }
+
     /** Takes the next page of an object, and computes its entries' hashes. */
     public static ChainPage read(Hash cluster, WireReader in) {
         int shard = Shards.read(in);

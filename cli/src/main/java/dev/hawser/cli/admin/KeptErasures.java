@@ -10,30 +10,36 @@ import dev.hawser.cli.support.Terminal;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.KeptRemoval;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * The erasures that the archive has past a plan's copy. The founders store them before they get the recovery, and answer nobody until
+ * The erasures and expiries that the archive has past a plan's copy. The founders store them before they get the recovery, and answer nobody until
  * the shard has made them again. So no erased stream can be read in between, even if the command is interrupted.
  */
-record KeptErasures(RecoveryPlan plan, List<Removal> erasures) {
+record KeptErasures(RecoveryPlan plan, List<KeptRemoval> erasures) {
     /** One node's word will do for finding none. An erasure cannot be undone, so it takes as many as a majority of the shard. */
     static KeptErasures find(Admin admin, ClusterStatus status, RecoveryPlan plan, Consumer<String> damage) {
         RecoveryArchive archive = new RecoveryArchive(admin, status);
-        LaterErasures.Found first = archive.laterErasures(plan.chosen());
+        long served = archive.served(plan);
+        LaterErasures.Found first = archive.laterErasures(plan.chosen(), served);
         if (!first.damage().isEmpty()) {
             damage.accept("a later certificate of " + Names.shards(List.of(plan.shard())) + " fails its check: "
                     + first.damage());
         }
-        if (first.erasures().isEmpty()) {
+        String unkept = archive.unkeptErasures(plan);
+        if (!unkept.isEmpty()) {
+            damage.accept("in " + Names.shards(List.of(plan.shard())) + " " + unkept);
+        }
+        if (first.removals().isEmpty()) {
             return new KeptErasures(plan, List.of());
         }
         int needed = Shards.majority(plan.placement().current().size());
-        Collection<Set<Removal>> readings = archive.laterErasures(plan.chosen(), plan.founders());
+        Collection<Set<KeptRemoval>> readings = archive.laterErasures(plan.chosen(), served, plan.founders());
         if (readings.size() < needed) {
             throw CliException.failed("fewer than " + needed + " nodes can read the later erasures of "
                     + Names.shards(List.of(plan.shard())));
@@ -50,8 +56,16 @@ record KeptErasures(RecoveryPlan plan, List<Removal> erasures) {
     }
 
     void report(Terminal terminal) {
-        if (!erasures.isEmpty()) {
-            terminal.note("Kept from the archive: " + Names.count(erasures.size(), "erasure") + " in "
+        int streams = (int) erasures.stream().filter(KeptRemoval::isErasure).count();
+        List<String> kept = new ArrayList<>();
+        if (streams > 0) {
+            kept.add(Names.count(streams, "erasure"));
+        }
+        if (streams < erasures.size()) {
+            kept.add("the expiries");
+        }
+        if (!kept.isEmpty()) {
+            terminal.note("Kept from the archive: " + String.join(" and ", kept) + " in "
                     + Names.shards(List.of(plan.shard())) + ".");
         }
     }

@@ -6,15 +6,17 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.admin.NodeArchive;
 import dev.hawser.admin.NodeStatus;
 import dev.hawser.archive.catalog.LaterOrders;
+import dev.hawser.archive.purge.ChosenLog;
 import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.purge.LaterErasures;
 import dev.hawser.cli.support.CliException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.HawserException;
 import dev.hawser.engine.recovery.LogCopy;
+import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -138,34 +140,62 @@ final class RecoveryArchive {
     }
 
     /** Those that a copy may lack, as one node finds them. */
-    LaterErasures.Found laterErasures(LogCopy copy) {
-        return erasures(copy, body -> call(RecoveryArchiveOperations.ERASURES, body));
+    LaterErasures.Found laterErasures(LogCopy copy, long served) {
+        return erasures(copy, served, body -> call(RecoveryArchiveOperations.ERASURES, body));
     }
 
     /** The same from these nodes and the usual ones, without those that cannot use the archive. */
-    List<Set<Removal>> laterErasures(LogCopy copy, Collection<Integer> asked) {
+    List<Set<KeptRemoval>> laterErasures(LogCopy copy, long served, Collection<Integer> asked) {
         return Stream.concat(asked.stream(), nodes.stream()).distinct()
                 .gather(Gatherers.mapConcurrent(Shards.MAX_MEMBERS, node -> {
                     try {
                         return Optional
-                                .of(erasures(copy,
+                                .of(erasures(copy, served,
                                         body -> client.call(node, RecoveryArchiveOperations.ERASURES, body)));
                     } catch (HawserException _) {
                         return Optional.<LaterErasures.Found>empty();
                     }
-                })).flatMap(Optional::stream).<Set<Removal>>map(found -> new LinkedHashSet<>(found.erasures()))
+                })).flatMap(Optional::stream).<Set<KeptRemoval>>map(found -> new LinkedHashSet<>(found.removals()))
                 .toList();
     }
 
-    private static LaterErasures.Found erasures(LogCopy copy, UnaryOperator<byte[]> call) {
+    /** See {@link ChosenLog#served}. */
+    long served(RecoveryPlan plan) {
+        return WireReader.leading(askHolder(plan, RecoveryArchiveOperations.SERVED), WireReader::number);
+    }
+
+    /** In words, the erasures that the recovery would undo, or why that is not known. Otherwise empty. */
+    String unkeptErasures(RecoveryPlan plan) {
+        try {
+            return new String(askHolder(plan, RecoveryArchiveOperations.UNKEPT), StandardCharsets.UTF_8);
+        } catch (CliException failure) {
+            return String.valueOf(failure.getMessage());
+        }
+    }
+
+    private byte[] askHolder(RecoveryPlan plan, String operation) {
+        WireWriter body = new WireWriter();
+        plan.chosen().write(body);
+        try {
+            return client.call(plan.source(), operation, body.toBytes());
+        } catch (HawserException failure) {
+            throw CliException.failed(cannotUse(plan.source(), failure));
+        }
+    }
+
+    private static String cannotUse(int node, HawserException failure) {
+        return "node " + node + " cannot use the archive: " + failure.failure().message();
+    }
+
+    private static LaterErasures.Found erasures(LogCopy copy, long served, UnaryOperator<byte[]> call) {
         int most = RecoveryArchiveOperations.ERASURES_PER_CALL;
-        Set<Removal> found = new LinkedHashSet<>();
+        Set<KeptRemoval> found = new LinkedHashSet<>();
         String damage = "";
         for (int skipped = 0; found.size() == skipped; skipped += most) {
             WireWriter body = new WireWriter();
             copy.write(body);
-            WireReader reply = new WireReader(call.apply(body.number(skipped).toBytes()));
-            found.addAll(reply.list(most, Removal::read));
+            WireReader reply = new WireReader(call.apply(body.number(served).number(skipped).toBytes()));
+            found.addAll(reply.list(most, KeptRemoval::read));
             damage = reply.string();
         }
         return new LaterErasures.Found(List.copyOf(found), damage);
@@ -197,8 +227,7 @@ final class RecoveryArchive {
                 return client.call(nodes.getFirst(), operation, body);
             } catch (HawserException failure) {
                 if (tried == nodes.size()) {
-                    throw CliException.failed(
-                            "node " + nodes.getFirst() + " cannot use the archive: " + failure.failure().message());
+                    throw CliException.failed(cannotUse(nodes.getFirst(), failure));
                 }
                 Collections.rotate(nodes, -1);
             }

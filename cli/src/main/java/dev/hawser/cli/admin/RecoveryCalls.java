@@ -12,7 +12,7 @@ import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.node.operations.RecoveryOperations;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -50,10 +50,10 @@ record RecoveryCalls(Admin admin) {
     }
 
     /** Has the nodes' halted replicas answer nobody until the shard has these erasures, which its next leader makes. */
-    void requireErasures(Collection<Integer> nodes, int shard, List<Removal> erasures) {
+    void requireErasures(Collection<Integer> nodes, int shard, List<KeptRemoval> erasures) {
         erasures.stream().gather(Gatherers.windowFixed(RecoveryArchiveOperations.ERASURES_PER_CALL))
                 .forEach(some -> fromAll(nodes, RecoveryOperations.KEEP_ERASURES,
-                        _ -> Shards.write(shard, new WireWriter()).list(some, Removal::write), _ -> true));
+                        _ -> Shards.write(shard, new WireWriter()).list(some, KeptRemoval::write), _ -> true));
     }
 
     /** The shards for which any of these nodes still waits for those. One that does not answer serves nobody either. */

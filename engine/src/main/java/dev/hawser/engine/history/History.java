@@ -130,6 +130,16 @@ public final class History implements StoreReads {
         return new Store.Slot(found.position(), found.owner());
     }
 
+    public boolean has(int shard, LogPosition entry) {
+        Store.Slot slot = entry.index() < 1 ? null : slot(shard, entry.index());
+        return slot != null && slot.position().equals(entry);
+    }
+
+    public boolean isErased(int shard, Removal erasure) {
+        return head(shard, UnsequencedAppend.streamKey(erasure.tenantId(), erasure.name()))
+                .version() == Removal.ERASED_VERSION;
+    }
+
     @Override
     public @Nullable EntryView view(int shard, long index) {
         EntryView view = forEntry().view(shard, index);

@@ -1,5 +1,6 @@
 package dev.hawser.engine.recovery;
 
+import dev.hawser.archive.purge.ChosenLog;
 import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.consensus.RaftLog;
 import dev.hawser.consensus.Replica;
@@ -31,6 +32,11 @@ public record LogCopy(int shard, RecoveryRecord history, RecoveryRecord madeIn, 
 
     public boolean isBefore(LastPurge purge) {
         return !purge.isIn(history, last, commit);
+    }
+
+    /** {@code served} is from {@link HeldCopy#served}. */
+    public ChosenLog asChosen(long served) {
+        return new ChosenLog(madeIn, commit, last.index(), served);
     }
 
     public void write(WireWriter out) {

@@ -8,7 +8,7 @@ import dev.hawser.engine.replicas.ShardSet;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
-import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,7 +100,7 @@ public final class RecoverySteps {
     }
 
     /** For a halted replica, or at a start. The result completes once the shard has them, and until then its replica answers nobody. */
-    public CompletableFuture<Void> keepErasures(int id, List<Removal> erasures) {
+    public CompletableFuture<Void> keepErasures(int id, List<KeptRemoval> erasures) {
         CompletableFuture<Void> kept = shards.requiredErasures.add(id, erasures);
         Stream.ofNullable(shards.get(id)).forEach(HostedShard::changed);
         return kept;

@@ -53,7 +53,7 @@ final class Approver {
 
     /** It was judged in the history that a recovery has given up, so any hold was released or came later. */
     private boolean isKept(HostedShard shard, Message.ApprovalRequest request) {
-        return shards.requiredErasures.has(shard.id, request.ruling());
+        return shards.requiredErasures.has(shard, request.ruling());
     }
 
     private void judge(HostedShard shard, Message.ApprovalRequest request, Consumer<Seal> approved,

@@ -1,16 +1,18 @@
 package dev.hawser.engine.removals;
 
+import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.Directory;
 import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.replicas.HostedShard;
 import dev.hawser.engine.replicas.RequiredErasures;
 import dev.hawser.engine.replicas.ShardSet;
-import dev.hawser.archive.store.StoreException;
 import dev.hawser.pools.Payer;
+import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.log.Removal;
-import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.storage.DamagedException;
 import java.util.HashSet;
 import java.util.List;
@@ -61,37 +63,43 @@ public final class ErasureKeeper {
         }
     }
 
-    private void lookUp(HostedShard shard, List<Removal> some) {
+    private void lookUp(HostedShard shard, List<KeptRemoval> some) {
         long term = shard.replica.term();
         // An entry that has yet to commit may be one of them.
         boolean seesAll = shard.replica.takesProposals() && shard.committed() == shard.replica.log().last().index();
-        CompletableFuture<List<Removal>> erased = new CompletableFuture<>();
-        var _ = erased.whenComplete((found, failure) -> loop.post(() -> {
+        long committed = shard.committed();
+        CompletableFuture<List<KeptRemoval>> due = new CompletableFuture<>();
+        var _ = due.whenComplete((found, failure) -> loop.post(() -> {
             if (failure != null || shard.isDropped() || !required.holdsBack(shard.id)) {
                 busy.remove(shard);
             } else {
                 goOn(shard, some, found, seesAll && shard.row.leadsIn(term));
             }
         }));
-        Runnable giveUp = () -> erased.cancel(false);
-        if (!shards.histories.fetch(Payer.tenant(some.getFirst().tenant()), history -> {
+        Runnable giveUp = () -> due.cancel(false);
+        if (!shards.histories.fetch(Payer.tenant(some.getFirst().removal().tenant()), history -> {
             try {
-                erased.complete(some.stream().filter(each -> isErased(history, shard.id, each)).toList());
+                due.complete(some.stream().filter(each -> isDue(history, shard.id, committed, each)).toList());
             } catch (StoreException | DamagedException failure) {
-                erased.completeExceptionally(failure);
+                due.completeExceptionally(failure);
             }
         }, giveUp)) {
             giveUp.run();
         }
     }
 
-    private static boolean isErased(History history, int shard, Removal erasure) {
-        return history.head(shard, UnsequencedAppend.streamKey(erasure.tenantId(), erasure.name()))
-                .version() == Removal.ERASED_VERSION;
+    /** A sound replica has committed all that it keeps of the earlier log. */
+    private static boolean isDue(History history, int shard, long committed, KeptRemoval kept) {
+        LogPosition last = kept.last();
+        return last == null
+                ? !history.isErased(shard, kept.removal())
+                : !history.rulings(shard).reflects(kept.removal()) && last.index() <= committed
+                        && history.has(shard, last);
     }
 
-    private void goOn(HostedShard shard, List<Removal> some, List<Removal> erased, boolean mayPropose) {
-        List<Removal> lacking = some.stream().filter(each -> !erased.contains(each) && hasTenant(each)).toList();
+    private void goOn(HostedShard shard, List<KeptRemoval> some, List<KeptRemoval> due, boolean mayPropose) {
+        List<KeptRemoval> lacking = due.stream().filter(each -> hasTenant(loop.directory, each.removal())).toList();
+        lacking.stream().filter(each -> !each.isErasure()).forEach(expiry -> required.allow(shard, expiry));
         some.stream().filter(each -> !lacking.contains(each)).forEach(required.of(shard.id)::remove);
         required.review(shard.id);
         if (lacking.size() < some.size()) {
@@ -102,7 +110,8 @@ public final class ErasureKeeper {
             again(shard);
         } else if (mayPropose && loop.directory.level() >= Build.FOURTH_LEVEL) {
             var _ = CompletableFuture
-                    .allOf(lacking.stream().map(each -> commit(shard, each)).toArray(CompletableFuture<?>[]::new))
+                    .allOf(lacking.stream().map(each -> commit(shard, each.removal()))
+                            .toArray(CompletableFuture<?>[]::new))
                     .whenComplete((_, failure) -> {
                         if (failure == null) {
                             again(shard);
@@ -116,10 +125,10 @@ public final class ErasureKeeper {
     }
 
     /** Nobody reads the streams of one that is lost or deleted. */
-    private boolean hasTenant(Removal erasure) {
-        Tenant tenant = loop.directory.tenant(erasure.tenant());
-        return !loop.directory.hasReachedPin() || (tenant != null && tenant.id().equals(erasure.tenantId())
-                && !loop.directory.rules().isDeleted(tenant.name()));
+    public static boolean hasTenant(Directory directory, Removal erasure) {
+        Tenant tenant = directory.tenant(erasure.tenant());
+        return !directory.hasReachedPin() || (tenant != null && tenant.id().equals(erasure.tenantId())
+                && !directory.rules().isDeleted(tenant.name()));
     }
 
     private CompletableFuture<Void> commit(HostedShard shard, Removal erasure) {

@@ -1,7 +1,9 @@
 package dev.hawser.engine.replicas;
 
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +12,17 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** The erasures that a recovery has taken from the archive. A replica answers nobody until its log has them. On the loop. */
+/** The erasures and expiries that a recovery has taken from the archive. A replica answers nobody until its log has them. On the loop. */
 public final class RequiredErasures {
-    private record Owed(Set<Removal> erasures, CompletableFuture<Void> done) {}
+    /** @param allowed the replica that was found to have an expiry's last entry. Another recovery may replace it. */
+    private record Owed(Set<KeptRemoval> erasures, Map<Removal, HostedShard> allowed, CompletableFuture<Void> done) {}
 
     private final Map<Integer, Owed> byShard = new TreeMap<>();
 
     /** The result completes once the shard lacks none. */
-    public CompletableFuture<Void> add(int shard, List<Removal> erasures) {
-        Owed owed = byShard.computeIfAbsent(shard, _ -> new Owed(new LinkedHashSet<>(), new CompletableFuture<>()));
+    public CompletableFuture<Void> add(int shard, List<KeptRemoval> erasures) {
+        Owed owed = byShard.computeIfAbsent(shard,
+                _ -> new Owed(new LinkedHashSet<>(), new HashMap<>(), new CompletableFuture<>()));
         owed.erasures.addAll(erasures);
         return owed.done;
     }
@@ -31,12 +35,20 @@ public final class RequiredErasures {
         return !byShard.isEmpty() && byShard.containsKey(shard);
     }
 
-    public boolean has(int shard, Ruling ruling) {
-        return holdsBack(shard) && ruling instanceof Removal removal && of(shard).contains(removal);
+    /** Whether this replica approves it with no order. */
+    public boolean has(HostedShard shard, Ruling ruling) {
+        Owed owed = byShard.get(shard.id);
+        return owed != null && ruling instanceof Removal removal
+                && (owed.erasures.contains(KeptRemoval.erasure(removal)) || shard.equals(owed.allowed.get(removal)));
+    }
+
+    /** For an expiry whose last entry this replica has committed. */
+    public void allow(HostedShard shard, KeptRemoval expiry) {
+        Objects.requireNonNull(byShard.get(shard.id)).allowed.put(expiry.removal(), shard);
     }
 
     /** Of a shard that is held back. Call {@link #review} after removing any. */
-    public Set<Removal> of(int shard) {
+    public Set<KeptRemoval> of(int shard) {
         return Objects.requireNonNull(byShard.get(shard)).erasures;
     }
 

@@ -4,7 +4,7 @@ import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.engine.Engine;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.crypto.Sha256;
-import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.wire.MalformedException;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -15,17 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The erasures that a recovery keeps. They stay in the data folder until the shard has them, so that a restart loses none. */
+/** The erasures and expiries that a recovery keeps. They stay in the data folder until the shard has them, so that a restart loses none. */
 record KeptErasureFiles(Engine engine, Path data) {
     private static final String PREFIX = "required-erasures-";
 
-    private record Some(int shard, List<Removal> erasures) {
+    private record Some(int shard, List<KeptRemoval> erasures) {
         static Some of(byte[] encoded) {
             Some some = WireReader.whole(encoded,
-                    in -> new Some(Shards.read(in), in.list(Integer.MAX_VALUE, Removal::read)));
-            WireReader.require(!some.erasures.isEmpty()
-                    && some.erasures.stream().allMatch(each -> each.scope() == Removal.Scope.STREAM),
-                    "these are no erasures");
+                    in -> new Some(Shards.read(in), in.list(Integer.MAX_VALUE, KeptRemoval::read)));
+            WireReader.require(!some.erasures.isEmpty(), "there are no erasures");
             return some;
         }
     }

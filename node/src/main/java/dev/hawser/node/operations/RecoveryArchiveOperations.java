@@ -9,15 +9,17 @@ import dev.hawser.archive.catalog.LaterOrders;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.purge.LaterErasures;
+import dev.hawser.archive.purge.UnkeptErasures;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.engine.Engine;
+import dev.hawser.engine.recovery.HeldCopy;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.protocol.quorum.RecoveryRecord;
@@ -30,7 +32,9 @@ import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -41,6 +45,8 @@ public final class RecoveryArchiveOperations {
     public static final String ENDS = "recovery-archived-ends";
     public static final String PURGES = "recovery-archived-purges";
     public static final String ERASURES = "recovery-archived-erasures";
+    public static final String SERVED = "recovery-served-through";
+    public static final String UNKEPT = "recovery-unkept-erasures";
     public static final int ERASURES_PER_CALL = 1000;
     public static final int CALLS_AT_ONCE = 32;
 
@@ -63,6 +69,12 @@ public final class RecoveryArchiveOperations {
                 .withCatalog(catalog -> archive.purges(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(ERASURES, (_, call) -> archive
                 .withCatalog(catalog -> archive.erasures(archive.gate(catalog), new WireReader(call.body()))));
+        operations.registerForAuthority(SERVED, (_, call) -> result(() -> {
+            LogCopy copy = WireReader.whole(call.body(), LogCopy::read);
+            return new WireWriter().number(archive.held(copy).served(copy)).toBytes();
+        }));
+        operations.registerForAuthority(UNKEPT, (_, call) -> archive.withCatalog(
+                catalog -> archive.unkept(archive.gate(catalog), WireReader.whole(call.body(), LogCopy::read))));
         operations.registerForAuthority(ENDS,
                 (_, call) -> archive
                         .withCatalog(catalog -> archive.ends(archive.gate(catalog), items(call, Shards::read))));
@@ -124,11 +136,26 @@ public final class RecoveryArchiveOperations {
     /** One page of those that a copy may lack, and why there may be more. */
     private byte[] erasures(StoreGate gate, WireReader in) {
         LogCopy copy = LogCopy.read(in);
-        LaterErasures.Found found = new LaterErasures(engine.histories().objects(copy.shard()), gate, CALLS_AT_ONCE)
-                .after(copy.madeIn(), copy.commit());
+        LaterErasures.Found found = later(gate, copy).after(copy.asChosen(in.number()));
         return new WireWriter()
-                .list(found.erasures().stream().skip(in.number()).limit(ERASURES_PER_CALL).toList(), Removal::write)
+                .list(found.removals().stream().skip(in.number()).limit(ERASURES_PER_CALL).toList(), KeptRemoval::write)
                 .string(found.damage()).toBytes();
+    }
+
+    /** For the node that has the copy. */
+    private byte[] unkept(StoreGate gate, LogCopy copy) {
+        HeldCopy held = held(copy);
+        return new UnkeptErasures(later(gate, copy), copy.asChosen(held.served(copy)), held).find()
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    private HeldCopy held(LogCopy copy) {
+        return new HeldCopy(engine.histories(), engine.directory(), copy.shard(), CompletableFuture::join);
+    }
+
+    private LaterErasures later(StoreGate gate, LogCopy copy) {
+        return new LaterErasures(engine.histories().objects(copy.shard()), gate, engine.directory().eras(),
+                CALLS_AT_ONCE);
     }
 
     private static byte[] indexes(List<Integer> shards, Function<Integer, Long> ofShard) {
@@ -142,12 +169,18 @@ public final class RecoveryArchiveOperations {
     }
 
     private Reply withCatalog(Function<Catalog, byte[]> work) {
-        try {
+        return result(() -> {
             Catalog catalog = new Catalog(engine.histories().objects(Shards.DIRECTORY).store(),
                     engine.directory().eras().term());
             catalog.requireListed();
             gate(catalog).requireCurrent();
-            return new Reply.Result(work.apply(catalog));
+            return work.apply(catalog);
+        });
+    }
+
+    private static Reply result(Supplier<byte[]> work) {
+        try {
+            return new Reply.Result(work.get());
         } catch (StoreException failure) {
             return Reply.Failure.ofTheArchive(String.valueOf(failure.getMessage()));
         }

@@ -8,6 +8,7 @@ import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.purge.LaterErasures;
+import dev.hawser.archive.purge.UnkeptErasures;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.Protections;
 import dev.hawser.directory.placement.RosterEntries;
@@ -18,6 +19,7 @@ import dev.hawser.directory.topology.SilentNodes;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.engine.recovery.DirectoryChoice;
 import dev.hawser.engine.recovery.DirectoryCopy;
+import dev.hawser.engine.recovery.HeldCopy;
 import dev.hawser.engine.recovery.LogCopy;
 import dev.hawser.engine.recovery.RecoveryPlan;
 import dev.hawser.engine.recovery.RecoverySteps;
@@ -26,7 +28,7 @@ import dev.hawser.peer.message.Delta;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.RestoreException;
@@ -37,6 +39,7 @@ import dev.hawser.sim.world.World;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -191,7 +194,7 @@ public final class Salvager {
         if (plan == null) {
             return null;
         }
-        List<Removal> erasures = laterErasures(plan);
+        List<KeptRemoval> erasures = laterErasures(plan);
         if (!plan.canElect()) {
             Change.Recall reseating = plan.reseating();
             operator.order(reseating);
@@ -233,15 +236,52 @@ public final class Salvager {
     }
 
     /** The operator knows the forged objects, and lets the command pass them. */
-    private List<Removal> laterErasures(RecoveryPlan plan) {
+    private List<KeptRemoval> laterErasures(RecoveryPlan plan) {
         if (catalog == null || plan.shard() == Shards.DIRECTORY) {
             return List.of();
         }
-        LaterErasures.Found found = new LaterErasures(new ShardObjects(catalog.store(), world.cluster(), plan.shard()),
-                gate(catalog), 1)
-                .after(plan.chosen().madeIn(), plan.chosen().commit());
-        waivedErasures |= found.damage().equals(LaterErasures.RETIRED);
-        return found.erasures();
+        StoreGate gate = gate(catalog);
+        if (!gate.certificates(plan.shard()).allMatch(gate::isInForce)) {
+            String unkept = unkept(plan);
+            world.trace(() -> "operator: goes on beside retired keys. " + unkept);
+            waivedErasures |= !unkept.isEmpty();
+        }
+        return found(plan).removals();
+    }
+
+    /** Why the command would not recover the shard without {@code --without-archive}, as erasures may be lost; or empty. */
+    public String doubt(int shard) {
+        RecoveryPlan plan = Objects.requireNonNull(plan(shard, inReach(), steps -> steps.copies(Set.of(shard))));
+        return found(plan).damage() + unkept(plan);
+    }
+
+    private LaterErasures search(int shard) {
+        Catalog archive = Objects.requireNonNull(catalog);
+        return new LaterErasures(new ShardObjects(archive.store(), world.cluster(), shard), gate(archive),
+                world.history.directory().eras(), 1);
+    }
+
+    private LaterErasures.Found found(RecoveryPlan plan) {
+        HeldCopy held = held(plan);
+        return search(plan.shard())
+                .after(plan.chosen().asChosen(held == null ? Long.MAX_VALUE : held.served(plan.chosen())));
+    }
+
+    private String unkept(RecoveryPlan plan) {
+        HeldCopy held = held(plan);
+        return held == null
+                ? ""
+                : new UnkeptErasures(search(plan.shard()), plan.chosen().asChosen(held.served(plan.chosen())), held)
+                        .find();
+    }
+
+    /** Null if its node has just stopped. */
+    private @Nullable HeldCopy held(RecoveryPlan plan) {
+        Boot holder = world.machine(plan.source()).boot();
+        return holder == null
+                ? null
+                : new HeldCopy(holder.engine().histories(), holder.engine().directory(), plan.shard(),
+                        answer -> world.scheduler.runUntil(answer::isDone, PATIENCE) && answer.join());
     }
 
     private void requireAfterPurges(RecoveryPlan plan) throws RecoveryPlan.RefusedException {

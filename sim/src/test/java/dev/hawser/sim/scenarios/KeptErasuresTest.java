@@ -7,19 +7,20 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.StoredEvent;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.ChosenLog;
 import dev.hawser.archive.purge.LaterErasures;
-import dev.hawser.archive.purge.PurgeMarks;
+import dev.hawser.archive.purge.UnkeptErasures;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.ObjectStore;
-import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
@@ -27,21 +28,30 @@ import dev.hawser.peer.gate.Proofs;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.testkit.KnownBug;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A recovery goes on from a copy that lacks an erasure, which the archive has. */
+/** A recovery goes on from a copy that lacks an erasure or an expiry, which the archive has. */
 class KeptErasuresTest {
+    private static final String NAMED = "stream " + STREAM + " of " + TENANT;
+
     private static Salvager salvager(Stage s, boolean putBack) {
         return new Salvager(s.world, s.operator, putBack, List.of()).heeding(new Catalog(s.world.archive, 0));
     }
@@ -118,11 +128,126 @@ class KeptErasuresTest {
                         }
                         return method.invoke(sound, arguments);
                     });
-            Directory directory = s.a.boot().engine().directory();
-            StoreGate gate = new StoreGate(new Catalog(store, 0), directory, new Proofs(directory), _ -> {});
             assertEquals(List.of("s0", "s1", "s2", "s3"),
-                    new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 32)
-                            .after(RecoveryRecord.NONE, commit).erasures().stream().map(Removal::name).toList());
+                    search(s, store, 32)
+                            .after(log(RecoveryRecord.NONE, commit)).removals().stream()
+                            .map(kept -> kept.removal().name()).toList());
+        });
+    }
+
+    /** Copies the members' disks, and returns what puts them back. */
+    private static Runnable copy(Stage s) {
+        s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+        s.recover();
+        s.run(2 * SECOND);
+        List<Runnable> copies = Stream.of(s.a, s.b, s.c).map(Machine::copyWithBundle).toList();
+        return () -> {
+            s.endChecks();
+            s.endsDown();
+            copies.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+        };
+    }
+
+    /** Erases the stream, and returns the names of what that added to the store. */
+    private static List<String> erase(Stage s, Removing r) {
+        Set<String> before = Set.copyOf(Archiving.objects(s).keySet());
+        r.erase(STREAM);
+        s.run(2 * SECOND);
+        return Archiving.objects(s).keySet().stream().filter(name -> !before.contains(name)).toList();
+    }
+
+    private static void lose(Stage s, List<String> names, String pattern) {
+        assertTrue(Archiving.objects(s).keySet().removeAll(
+                names.stream().filter(Pattern.compile(pattern).asPredicate()).collect(Collectors.toSet())));
+    }
+
+    private static void assertDoubt(Stage s, String expected) {
+        String doubt = salvager(s, true).doubt(0);
+        assertTrue(expected.isEmpty() ? doubt.isEmpty() : doubt.contains(expected), "the doubt is '" + doubt + "'");
+    }
+
+    /** The copies go on by {@code --without-archive} until they are longer than the archive, which then returns. */
+    private static void outgrow(Stage s, Runnable putBack) {
+        s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+        putBack.run();
+        s.nodes.forEach(node -> s.operator.goOnWithoutArchive(node.boot()));
+        IntStream.range(0, 20).forEach(_ -> s.commit(List.of(s.a, s.b, s.c), s.newAppend()));
+        s.world.archive.heal();
+        s.run(5 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/certificates/", "/certificates/|/base-"})
+    void oneWhoseCertificatesAreLostIsADoubt(String lost) {
+        Archiving.playArchived((s, _) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            List<String> added = erase(s, r);
+            putBack.run();
+            assertDoubt(s, "");
+            lose(s, added, lost);
+            assertDoubt(s, NAMED);
+        });
+    }
+
+    @Test
+    void soIsOneWithNoCertificateSinceAndNothingOfItsOwnVolume() {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            List<String> added = erase(s, r);
+            Set<String> before = Set.copyOf(Archiving.objects(s).keySet());
+            s.commit(List.of(s.a, s.b, s.c), new Request.Append(s.key, TENANT, "other", 0, s.newAppend().events()));
+            archivist.flushAll();
+            putBack.run();
+            lose(s, Archiving.objects(s).keySet().stream().filter(name -> !before.contains(name)).toList(),
+                    "/certificates/");
+            lose(s, added, "/certificates/|^shards/");
+            assertDoubt(s, "cannot be read");
+        });
+    }
+
+    /** The store and the disks are then those of a cluster that never had it. */
+    @Test
+    void oneOfWhichTheStoreHasLostEverythingIsMissed() {
+        Archiving.playArchived((s, _) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            List<String> added = erase(s, r);
+            putBack.run();
+            lose(s, added, "/certificates/|^shards/");
+            KnownBug.shows("the doubt is ''", () -> assertDoubt(s, NAMED));
+        });
+    }
+
+    @Test
+    void oneThatTheCopiesHaveOutgrownIsADoubtUntilItIsMadeAgain() {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            r.erase(STREAM);
+            outgrow(s, putBack);
+            assertDoubt(s, NAMED);
+            r.erase(STREAM);
+            assertDoubt(s, "");
+        });
+    }
+
+    @Test
+    void soIsOneWhoseCertificateIsDamagedOnceTheCopiesHaveCertifiedPastIt() {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            erase(s, r).stream().filter(name -> name.contains("/certificates/"))
+                    .forEach(name -> Keepers.flipABit(s, name));
+            long end = s.committed(s.a);
+            s.world.localRetentionBytes = 1;
+            outgrow(s, putBack);
+            s.within(60 * SECOND, "they trim past it",
+                    () -> Stream.of(s.a, s.b, s.c).allMatch(member -> Archiving.trimmed(member) > end));
+            assertDoubt(s, NAMED);
         });
     }
 
@@ -133,32 +258,51 @@ class KeptErasuresTest {
             new Removing(s).erase(STREAM);
             s.world.archive.set(FaultyStore.Fault.DOWN, 1);
             s.rotate(s.a, s.b, s.c);
-            ObjectStore store = s.world.archive.faultless();
-            Directory directory = s.d.boot().engine().directory();
-            StoreGate gate = new StoreGate(new Catalog(store, 0), directory, new Proofs(directory), _ -> {});
-            assertEquals(new LaterErasures.Found(List.of(), "it has erasures, and keys that are now retired signed it"),
-                    new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 1)
-                            .after(RecoveryRecord.NONE, commit));
+            LaterErasures later = search(s, s.world.archive.faultless(), 1);
+            assertEquals(List.of(), later.after(log(RecoveryRecord.NONE, commit)).removals());
+            assertTrue(new UnkeptErasures(later, log(RecoveryRecord.NONE, commit), new UnkeptErasures.Copy() {
+                @Override
+                public boolean has(LogPosition entry) {
+                    return entry.index() <= commit;
+                }
+
+                @Override
+                public boolean hides(Removal erasure) {
+                    return false;
+                }
+            }).find().contains(NAMED));
         });
     }
 
-    @Test
-    void aLostBaseDoesNotPassForADroppedHistorys() {
+    private static ChosenLog log(RecoveryRecord history, long end) {
+        return new ChosenLog(history, end, end, end);
+    }
+
+    private static LaterErasures search(Stage s, ObjectStore store, int atOnce) {
+        Directory directory = s.d.boot().engine().directory();
+        return new LaterErasures(new ShardObjects(store, directory.cluster(), 0),
+                new StoreGate(new Catalog(store, 0), directory, new Proofs(directory), _ -> {}), directory.eras(),
+                atOnce);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void lostBasesDoNotPassForADroppedHistorys(int lost) {
         Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
             s.endChecks();
             s.endsDown();
             RecoveryRecord history = salvager(s, true).recover(0);
-            Archiving.archive(s, archivist, 1);
-            ShardObjects objects = new ShardObjects(s.world.archive.faultless(), s.world.cluster(), 0);
-            Machine leader = s.leader(Archiving.members(s));
-            PurgeMarks.pointAt(objects, objects.base(s.replica(leader).log().archived().statement().base()));
-            long commit = s.committed(leader);
-            new Removing(s).erase(STREAM);
-            Directory directory = s.d.boot().engine().directory();
-            StoreGate gate = new StoreGate(new Catalog(objects.store(), 0), directory, new Proofs(directory), _ -> {});
-            Archiving.objects(s)
-                    .remove(objects.baseName(gate.certificates(0).findFirst().orElseThrow().statement().base()));
-            assertThrows(StoreException.class, () -> new LaterErasures(objects, gate, 1).after(history, commit));
+            s.run(5 * SECOND);
+            r.erase("first");
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            long commit = s.committed(s.leader(Archiving.members(s)));
+            r.erase("second");
+            r.erase(STREAM);
+            LaterErasures later = search(s, s.world.archive.faultless(), 1);
+            later.gate().certificates(0).map(each -> later.objects().baseName(each.statement().base())).distinct()
+                    .limit(lost).toList().forEach(Archiving.objects(s)::remove);
+            assertTrue(later.after(log(history, commit)).damage().contains("has lost or changed"));
         });
     }
 
@@ -167,14 +311,71 @@ class KeptErasuresTest {
         Archiving.playArchived((s, _) -> {
             s.endChecks();
             s.endsDown();
-            ObjectStore store = s.world.archive.faultless();
-            Catalog catalog = new Catalog(store, 0);
-            String newest = catalog.certificates(0).findFirst().orElseThrow().name();
+            String newest = new Catalog(s.world.archive.faultless(), 0).certificates(0).findFirst().orElseThrow()
+                    .name();
             Keepers.flipABit(s, newest);
-            Directory directory = s.d.boot().engine().directory();
-            StoreGate gate = new StoreGate(catalog, directory, new Proofs(directory), _ -> {});
-            assertTrue(new LaterErasures(new ShardObjects(store, directory.cluster(), 0), gate, 1)
-                    .after(RecoveryRecord.NONE, s.committed(s.a) + 10).damage().contains(newest));
+            assertDoubt(s, newest);
+        });
+    }
+
+    /** The first recovery's founders are given no list, as if they had lost it before they made the erasure. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNextRecoveryKeepsItUnlessTheShardHasServed(boolean hasServed) {
+        Archiving.playArchived((s, _) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            r.erase(STREAM);
+            putBack.run();
+            assertNotNull(new Salvager(s.world, s.operator, true, List.of()).recover(0));
+            s.run(5 * SECOND);
+            String token = hasServed ? s.commit().token() : null;
+            assertDoubt(s, "");
+            assertNotNull(salvager(s, true).recover(0));
+            if (hasServed) {
+                assertEquals(22, s.read(s.a, token).events().size());
+            } else {
+                assertErased(s, List.of(s.a, s.b, s.c));
+            }
+        });
+    }
+
+    /** Lets all of the stream expire, with some events that come after any copies, and then clears the retention. */
+    private static void expire(Stage s, Archivist archivist, Removing r) {
+        IntStream.range(0, 10).forEach(_ -> s.commit());
+        assertNull(r.order(new Change.SetRetention(TENANT, "", 1)));
+        s.until("all has expired", () -> s.read(s.a, null).events().isEmpty());
+        assertNull(r.order(new Change.ClearRetention(TENANT, "")));
+        archivist.flushAll();
+    }
+
+    @Test
+    void anExpiryIsKeptAndCoversNoLaterEvent() {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            expire(s, archivist, r);
+            putBack.run();
+            assertNotNull(salvager(s, true).recover(0));
+            s.run(10 * SECOND);
+            Reply.Appended next = s.commit();
+            assertEquals(List.of(next.version()),
+                    s.read(s.a, next.token()).events().stream().map(StoredEvent::version).toList());
+        });
+    }
+
+    /** The copies have other events at the indexes that expired, and the archive is longer still. */
+    @Test
+    void norAnyThatTheCopiesHaveTakenSince() {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            IntStream.range(0, 30).forEach(_ -> s.commit());
+            expire(s, archivist, r);
+            outgrow(s, putBack);
+            assertNotNull(salvager(s, true).recover(0));
+            s.run(10 * SECOND);
+            assertEquals(20, s.read(s.a, null).events().stream().filter(event -> event.version() > 21).count());
         });
     }
 

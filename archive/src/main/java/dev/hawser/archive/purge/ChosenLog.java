@@ -1,0 +1,26 @@
+package dev.hawser.archive.purge;
+
+import dev.hawser.protocol.quorum.RecoveryRecord;
+
+/**
+ * The copy of a shard that a recovery goes on from, as far as the search for later erasures needs it.
+ *
+ * @param history that of its last entry
+ * @param served it has no later entry that shows that its shard served anybody
+ */
+public record ChosenLog(RecoveryRecord history, long commit, long last, long served) {
+    /**
+     * Whether streams that another history erased may have been written or held here since. A history that has served nobody may not
+     * have made the erasures that it was to keep.
+     */
+    boolean hasGoneOnWithout(RecoveryRecord other) {
+        return history.replaces(other.id()) && history.forks().stream().filter(fork -> !other.forks().contains(fork))
+                .limit(1).allMatch(fork -> fork.from().index() < served);
+    }
+
+    /** The last entry that it can share with every history of its own past whose erasures count. */
+    long sharedWithItsPast() {
+        return history.forks().stream().filter(fork -> fork.from().index() >= served)
+                .mapToLong(RecoveryRecord.Fork::committed).reduce(commit, Math::min);
+    }
+}
