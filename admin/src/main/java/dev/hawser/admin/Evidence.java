@@ -165,9 +165,11 @@ public final class Evidence {
         Present present = present();
         SignedCommand order = draft.datedAt(draft.timeMillis() + present.aheadMillis());
         LogPosition seen = LatestOrders.canBeOvertaken(order) ? present.newest() : null;
+        Attempt sender = command -> Optional.of(submit(command.id(), sign.apply(command)));
         for (int rounds = 1;; rounds++) {
-            Outcome outcome = untilInTime(seen == null ? order : order.asOf(seen),
-                    command -> Optional.of(submit(command.id(), sign.apply(command)))).orElseThrow();
+            Outcome outcome = (seen == null
+                    ? untilInTime(order, OrderTurns.around(order, sender))
+                    : untilInTime(order.asOf(seen), sender)).orElseThrow();
             if (!Outcome.OUTDATED.equals(outcome.refusal()) || rounds == MOST_ROUNDS) {
                 return outcome;
             }

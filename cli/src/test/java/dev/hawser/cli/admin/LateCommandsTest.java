@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.admin.AdminClient;
+import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Outcome;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +71,25 @@ class LateCommandsTest {
             assertEquals("all streams\n", old.ok("hold list held").out());
             old.ok("hold release held");
             assertEquals("", old.ok("hold list held").out());
+
+            old.ok("archive set " + dir.resolve("archive"));
+            old.ok("tenant create kept");
+            AtomicReference<byte[]> late = new AtomicReference<>();
+            AtomicBoolean isCutOff = new AtomicBoolean(true);
+            old.replace(1, AdminClient.ORDER, honest -> (credential, call) -> {
+                late.compareAndSet(null, call.body());
+                return isCutOff.get()
+                        ? Reply.Failure.of(ErrorCode.FORBIDDEN, "cut off")
+                        : honest.call(credential, call);
+            });
+            old.refused("retention set kept --prefix= --max-age 2s", "cut off");
+            isCutOff.set(false);
+            old.ok("retention set kept --prefix= --max-age 90d");
+            old.ok("retention set kept --prefix= --max-age 180d");
+            try (Admin admin = Admin.connect(old.profile)) {
+                admin.calls().order(late.get());
+            }
+            assertEquals("180d     all streams\n", old.ok("retention list kept").out());
         }
     }
 
