@@ -8,6 +8,7 @@ import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.accounts.Tenant;
 import dev.hawser.engine.history.History;
 import dev.hawser.engine.loop.LoopView;
 import dev.hawser.engine.replicas.HostedShard;
@@ -166,7 +167,7 @@ final class FeedPages {
     private boolean take(EntryView entry) {
         int before = events.size();
         if (entry.hasStubs() && entry.sections() == 0) {
-            addGap(deletion(entry));
+            passDeleted(entry);
         } else if (hidesStrangers && entry.sections() > 0 && loop.directory.tenant(entry.tenant()) == null) {
             lastStranger = entry.position().index();
             return false;
@@ -215,11 +216,14 @@ final class FeedPages {
         return true;
     }
 
-    /** Only the removal still has the name of a deleted tenant. */
-    private Gap deletion(EntryView stub) {
+    /** Only the removal still has the name of a deleted tenant. That of a lost one may be another's, which is not deleted. */
+    private void passDeleted(EntryView stub) {
         long index = stub.position().index();
         Rulings.Standing removal = Objects.requireNonNull(rulings.covering(stub.tenantId(), "", index));
-        return new Gap(removal.ruling().tenant(), null, Gap.Reason.DELETED, index, 0, 0);
+        Tenant named = loop.directory.tenant(removal.ruling().tenant());
+        if (named == null || named.id().equals(stub.tenantId())) {
+            addGap(new Gap(removal.ruling().tenant(), null, Gap.Reason.DELETED, index, 0, 0));
+        }
     }
 
     /** A gap takes the place of a like one in an earlier entry, if no event lies between them. */

@@ -202,6 +202,12 @@ class GivenUpEventsTest {
             assertEquals(1, s.d.setAside.size(), "only that tenant's entry, and only once");
             assertEquals(1, s.read(s.d, null).head(), "the shard has lost nothing of another tenant's");
 
+            s.operator.createTenant(LATE_TENANT + " (lost)", 1, _ -> {});
+            s.run(5 * SECOND);
+            Reply feed = s.ask(s.d, new Request.Feed(s.world.keys.adminKey(), null, null, 0, 0, 100, 0, Anchor.START));
+            assertEquals(List.of(), assertInstanceOf(Reply.FeedPage.class, feed).gaps().stream()
+                    .filter(gap -> gap.tenant().equals(LATE_TENANT + " (lost)")).toList(), "a live tenant's gaps");
+
             Function<String, Reply> read = given -> s.ask(s.d,
                     new Request.Read(key, LATE_TENANT, Stage.STREAM, 0, 1, false, given));
             Stage.assertRefused(read.apply(token), ErrorCode.LOST_IN_RESTORE);
@@ -236,6 +242,12 @@ class GivenUpEventsTest {
             assertNull(PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY, (_, _) -> {}));
             assertFalse(isStored.getAsBoolean());
             assertEquals(1, s.read(s.d, null).head(), "the shard has lost nothing of another tenant's");
+
+            s.operator.createTenant(LATE_TENANT + " (lost)", 1, _ -> {});
+            s.run(5 * SECOND);
+            Reply feed = s.ask(s.d, new Request.Feed(s.world.keys.adminKey(), null, null, 0, 0, 100, 0, Anchor.START));
+            assertEquals(List.of(), assertInstanceOf(Reply.FeedPage.class, feed).gaps().stream()
+                    .filter(gap -> gap.tenant().equals(LATE_TENANT + " (lost)")).toList(), "a live tenant's gaps");
         });
     }
 
