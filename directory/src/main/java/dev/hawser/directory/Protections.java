@@ -60,7 +60,7 @@ public final class Protections {
 
     /**
      * What any of the other histories has in force, and {@code kept} lacks. Its ids are zero until it is {@link #inOrders}. A held tenant that is
-     * lost is made again, since a purge goes by a hold's name. Freezes and deletions count only in those that are
+     * lost is made again, since a purge goes by a hold's name; and a deleted one, so that its name stays closed. Freezes and deletions count only in those that are
      * {@code later}: it may have undone those of any other.
      */
     public static List<Change> lackedBy(Directory kept, List<Directory> others, List<Directory> later) {
@@ -72,8 +72,7 @@ public final class Protections {
                 changes.add(hold);
                 Tenant lost = Objects.requireNonNull(other.tenant(hold.tenant()));
                 if (kept.tenant(lost.name()) == null) {
-                    tenants.put(lost.name(), new Change.CreateTenant(lost.name(), Id128.ZERO, lost.shards().width(),
-                            lost.bytesPerSecond(), lost.shards().keyDelimiter()));
+                    tenants.put(lost.name(), again(lost));
                 }
             });
         }
@@ -96,6 +95,16 @@ public final class Protections {
                 changes.add(new Change.DeleteTenant(name));
             }
         }
+        for (Directory other : later) {
+            other.tenants().stream()
+                    .filter(lost -> kept.level() >= Build.FOURTH_LEVEL && other.rules().isDeleted(lost.name())
+                            && kept.tenant(lost.name()) == null && !held.contains(lost.name()))
+                    .forEach(lost -> {
+                        tenants.put(lost.name(), again(lost));
+                        changes.add(new Change.SetFrozen(lost.name(), true));
+                        changes.add(new Change.DeleteTenant(lost.name()));
+                    });
+        }
         Set<Change> all = new LinkedHashSet<>(tenants.values());
         all.addAll(changes);
         if (kept.credentials().stream().filter(Credential::lastingAdmin)
@@ -103,6 +112,11 @@ public final class Protections {
             all.add(standIn(Id128.ZERO));
         }
         return List.copyOf(all);
+    }
+
+    private static Change again(Tenant lost) {
+        return new Change.CreateTenant(lost.name(), Id128.ZERO, lost.shards().width(), lost.bytesPerSecond(),
+                lost.shards().keyDelimiter());
     }
 
     /** The last lasting admin cannot be revoked, and its successor is lost. Nobody has the key of the one that takes its place. */

@@ -88,6 +88,8 @@ public final class Purge {
     private final Set<Integer> withLostTenants = ConcurrentHashMap.newKeySet();
     /** Why each such tenant's events are kept. */
     private final NavigableSet<String> lostTenants = new ConcurrentSkipListSet<>();
+    /** The shards whose only removals are in a history that was given up. */
+    private final Set<Integer> withLostRemovals = ConcurrentHashMap.newKeySet();
     private final Map<Integer, PurgeRecord> gone = new ConcurrentSkipListMap<>();
     private final AtomicLong rewritten = new AtomicLong();
     private final AtomicLong deleted = new AtomicLong();
@@ -107,7 +109,13 @@ public final class Purge {
         first.byShard().values().forEach(base -> noteDeletions(first.directory(), base));
         Set<Integer> removing = new ConcurrentSkipListSet<>(
                 shardsWhere(first, base -> base.rulings().lastRemoval() > 0));
-        if (removing.isEmpty()) {
+        Set<Integer> afterLosses = shardsWhere(first, base -> ShardPurge.mayHaveLostHistory(base, start.place));
+        forEach(afterLosses.stream().filter(shard -> !removing.contains(shard)).toList(), shard -> {
+            if (Strays.haveRemovals(new ShardObjects(store, start.cluster, shard))) {
+                withLostRemovals.add(shard);
+            }
+        });
+        if (removing.isEmpty() && withLostRemovals.isEmpty()) {
             return result(0, null, false);
         }
         site.probe();
@@ -125,14 +133,15 @@ public final class Purge {
         // From then on no mark counts by itself, so a forged one cannot stop the repair that a wipe may need.
         forEach(shardsWhere(first, base -> removing.contains(base.shard()) && !base.rulings().hasPurges()),
                 shard -> commit(start, shard, ShardPurge.begun(base(first, shard), 0, start.place)));
-        int shards = removing.size();
+        withLostRemovals.removeAll(removing);
+        int shards = removing.size() + withLostRemovals.size();
         removing.removeAll(problems.keySet());
-        if (removing.isEmpty()) {
+        if (removing.isEmpty() && withLostRemovals.isEmpty()) {
             return result(shards, null, false);
         }
 
         NavigableMap<Integer, Long> through = new TreeMap<>();
-        doubtful.addAll(shardsWhere(first, ShardPurge::followsALoss));
+        doubtful.addAll(afterLosses);
         doubtful.forEach(shard -> through.put(shard, 0L));
         PurgeSite.Archived swept = site.archive(PurgeSite.Cut.A_SWEPT_VOLUME, removing);
         removing.forEach(shard -> through.put(shard, base(swept, shard).sweptThrough()));
@@ -225,11 +234,13 @@ public final class Purge {
         forEach(listed.keySet(), shard -> {
             long swept = Objects.requireNonNull(through.get(shard));
             ShardPurge.Planned plan = Objects.requireNonNull(listed.get(shard)).plan(base(newest, shard), swept);
-            if (!withLostTenants.contains(shard) && !plan.strays.mayHaveEventsOf(isUnknown(newest.directory()))) {
+            if (!withLostTenants.contains(shard) && !withLostRemovals.contains(shard)
+                    && !plan.strays.mayHaveEventsOf(isUnknown(newest.directory()))) {
                 doubtful.remove(shard);
             }
             if (swept > 0 || doubtful.contains(shard) || !plan.strays.mayBeLostHistory()) {
                 requireConsent(plan.strays, newest, shard);
+                plan.requireNothingToRepair(!nodesLeft.isEmpty());
                 commit(start, shard, plan.begun(start.place));
                 plans.put(shard, plan);
             }

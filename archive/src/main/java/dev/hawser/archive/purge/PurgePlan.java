@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a purge has to do in one shard, as it follows from the chain of bases under a certified one. */
@@ -205,6 +206,12 @@ final class PurgePlan {
                 .map(volume -> new Target(volume.indexed, volume.first, volume.last,
                         volume.originals.stream().filter(isUnsettled.or(volume.covered::contains)).toList()))
                 .filter(target -> !target.originals.isEmpty()).toList();
+    }
+
+    /** The chains and bodies of the swept volumes that end after an entry. */
+    Stream<ObjectId> objectsAfter(long index) {
+        return volumes.stream().filter(volume -> volume.last > index).flatMap(volume -> volume.originals.stream())
+                .flatMap(object -> Stream.of(new ObjectId(object.attempt(), 0), object)).distinct();
     }
 
     /** Whether it is the mark of a base that the chain lacks. Without that base, it would stop repairs as far as it points. */

@@ -1,5 +1,6 @@
 package dev.hawser.archive.purge;
 
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
@@ -11,6 +12,7 @@ import dev.hawser.archive.table.Tables;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.crypto.Seal;
 import dev.hawser.protocol.ids.Id128;
@@ -62,6 +64,12 @@ public final class ShardPurge {
         PurgeRecord gone = newest.rulings().purge(PurgeRecord.Stage.GONE);
         return era(newest) != (gone == null ? 0 : gone.era())
                 || !newest.history().id().equals(gone == null ? Id128.ZERO : gone.history());
+    }
+
+    /** The same, or the archive has moved since, and may have been copied before that purge. */
+    static boolean mayHaveLostHistory(Base newest, Hash place) {
+        PurgeRecord gone = newest.rulings().purge(PurgeRecord.Stage.GONE);
+        return followsALoss(newest) || (gone != null && !gone.place().equals(place));
     }
 
     static long era(Base base) {
@@ -126,9 +134,45 @@ public final class ShardPurge {
         /** The old one is the only way to make it again, and no node does that once the purge has begun. */
         private void requireNewIndex(Base base, Inventory stored) {
             if (plan.oldIndex.stream().anyMatch(stored::has)) {
-                PageReader uncached = new PageReader(objects.shard(), objects, new PageCache(0));
-                base.index().forEach(table -> Tables.scan(uncached, table, new byte[0]).forEachRemaining(_ -> {}));
+                base.index().forEach(this::read);
             }
+        }
+
+        private void read(Table table) {
+            Tables.scan(new PageReader(objects.shard(), objects, new PageCache(0)), table, new byte[0])
+                    .forEachRemaining(_ -> {});
+        }
+
+        /**
+         * Once it has begun, no node writes any of its volumes again. A table follows from its volume, and a volume from a log that a
+         * node has yet to trim.
+         */
+        void requireNothingToRepair(boolean anyHasALog) {
+            long recorded = newest.rulings().purgedThrough(PurgeRecord.Stage.BEGUN);
+            long reached = recorded > 0
+                    ? recorded
+                    : PurgeMarks.begun(objects).mapToLong(PurgeMarks.Mark::through).findFirst().orElse(0);
+            Stream.concat(newest.index().stream(),
+                    Stream.ofNullable(plan.swept()).flatMap(base -> base.index().stream()))
+                    .filter(table -> table.lastIndex() > reached && table.lastIndex() <= through).distinct()
+                    .forEach(table -> Fetch.unlessDamaged(() -> Fetch.patiently(() -> {
+                        read(table);
+                        return table;
+                    }), damage -> {
+                        throw notYet(damage, "Put it back; or delete what is left of it, and read the shard's feed,"
+                                + " so that a node makes it again");
+                    }));
+            plan.objectsAfter(anyHasALog ? reached : through).map(objects::name)
+                    .filter(name -> !listed.has(name) && !Inventory.gives(objects, name)).findFirst()
+                    .ifPresent(name -> {
+                        throw notYet("the archive has no " + name,
+                                "A node that does not answer may have its events, so start or remove that first");
+                    });
+        }
+
+        private static StoreException notYet(String damage, String advice) {
+            return new StoreException(StoreException.Kind.UNAVAILABLE,
+                    damage + ", which could not be written again after the purge. " + advice);
         }
 
         private void requireNotOvertaken(long begun) {

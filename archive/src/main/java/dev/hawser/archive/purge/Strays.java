@@ -98,6 +98,12 @@ public final class Strays {
         return index > 0 && index <= log.base().end().index() && log.slot(index).position().equals(entry);
     }
 
+    /** For a shard whose own history has none. */
+    static boolean haveRemovals(ShardObjects objects) {
+        return objects.bases().flatMap(digest -> Stream.ofNullable(unlessDamaged(() -> objects.base(digest))))
+                .anyMatch(base -> base.rulings().lastRemoval() > 0);
+    }
+
     public boolean mayBeLostHistory() {
         return hasUnknown || !lost.isEmpty();
     }

@@ -33,7 +33,7 @@ record KeptErasures(RecoveryPlan plan, List<KeptRemoval> erasures) {
         }
         String unkept = archive.unkeptErasures(plan);
         if (!unkept.isEmpty()) {
-            damage.accept("in " + Names.shards(List.of(plan.shard())) + " " + unkept);
+            damage.accept("in " + Names.shards(List.of(plan.shard())) + " " + Terminal.printable(unkept));
         }
         if (first.removals().isEmpty()) {
             return new KeptErasures(plan, List.of());

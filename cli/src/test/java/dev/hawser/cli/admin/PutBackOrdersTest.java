@@ -16,6 +16,7 @@ import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.node.operations.RecoveryArchiveOperations;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.wire.WireReader;
 import dev.hawser.wire.WireWriter;
@@ -56,6 +57,8 @@ class PutBackOrdersTest {
             cluster.ok("tenant delete deleted --yes");
             cluster.ok("tenant create late");
             cluster.ok("hold add late");
+            cluster.ok("tenant create trial");
+            cluster.ok("tenant delete trial --yes");
             Vaults.flush(cluster);
             assertDoesNotThrow(putBack);
 
@@ -63,6 +66,7 @@ class PutBackOrdersTest {
             Directory directory = cluster.running(1).engine().directory();
             assertAll(() -> assertTrue(directory.tenant("frozen").frozen(), "the freeze"),
                     () -> assertTrue(directory.rules().isDeleted("deleted"), "the deletion"),
+                    () -> assertTrue(directory.rules().isDeleted("trial"), "that of a tenant from after the copies"),
                     () -> assertEquals(1, directory.rules().of("late").holds().size(), "the hold"));
         }
     }
@@ -135,6 +139,8 @@ class PutBackOrdersTest {
             Files.delete(newest);
             Files.write(newest, new byte[sound.length]);
             cluster.refused(PUT_BACK, "a later certificate of shard 0 fails its check");
+            Files.delete(newest);
+            cluster.refused(PUT_BACK, "stream user of acme");
             Files.write(newest, sound);
 
             WireWriter lie = new WireWriter().list(List.of(erasure(cluster, "kept")), Removal::write).string("");
@@ -170,7 +176,8 @@ class PutBackOrdersTest {
             cluster.awaitAtRest();
             try (Admin admin = Admin.connect(cluster.profile)) {
                 new RecoveryCalls(admin).halt(1, List.of(1, 2, 3), List.of(0));
-                new RecoveryCalls(admin).requireErasures(List.of(1, 2, 3), 0, List.of(erasure(cluster, "user")));
+                new RecoveryCalls(admin).requireErasures(List.of(1, 2, 3), 0,
+                        List.of(KeptRemoval.erasure(erasure(cluster, "user"))));
             }
             cluster.stop(1, 2, 3);
             cluster.start(1, 2, 3);

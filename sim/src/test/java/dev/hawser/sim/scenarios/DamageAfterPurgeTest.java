@@ -16,7 +16,11 @@ import dev.hawser.api.Request;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.archive.Archiver;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.Table;
+import dev.hawser.sim.world.Machine;
+import dev.hawser.testkit.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -88,6 +92,85 @@ class DamageAfterPurgeTest {
             assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
             assertEquals(0, flush(s, Archiver.Depth.VOLUME).exactThrough());
             assertFalse(Archiving.objects(s).containsKey(table));
+        });
+    }
+
+    /** Every node has trimmed its volume, so only a reader of that would miss it, and have it made again. */
+    @Test
+    void aPurgeDoesNotBeginWhileATableThatCanStillBeMadeIsLost() {
+        Archiving.play(s -> {
+            IntStream.range(0, 3).forEach(_ -> Archiving.trimAll(s, 40));
+            new Removing(s).erase("other");
+            List<String> lost = new ArrayList<>();
+            String trouble = PurgeRecordsTest.purge(s, (_, step) -> {
+                if (step.equals("settle") && lost.isEmpty()) {
+                    List<Table> tables = s.a.boot().store().trims().base(0).base().index();
+                    s.assume(tables.size() > 1);
+                    lost.add(objects(s).name(tables.getFirst().root().object()));
+                    s.endChecks();
+                    Archiving.objects(s).remove(lost.getFirst());
+                }
+            });
+            Archiving.restart(s, Archiving.members(s));
+            assertEquals(100, s.read(s.a, null).events().stream().limit(100).count(), trouble);
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+        });
+    }
+
+    @Test
+    void norWhileAnObjectIsLostThatASilentNodeMayHave() {
+        Archiving.playArchived((s, _) -> {
+            Machine silent = Archiving.followers(s).getFirst();
+            String bodies = objects(s).name(new ObjectId(flush(s, Archiver.Depth.EVENTS).attempt(), 1));
+            silent.kill();
+            new Removing(s).erase("other");
+            AtomicBoolean isLost = new AtomicBoolean();
+            assertNotNull(PurgeRecordsTest.purge(s, (_, step) -> {
+                if (step.equals("settle") && !isLost.getAndSet(true)) {
+                    assertNotNull(Archiving.objects(s).remove(bodies));
+                }
+            }));
+            silent.start();
+            s.within(60 * SECOND, "it writes them again", () -> Archiving.objects(s).containsKey(bodies));
+            s.recover();
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            assertEquals(21, s.read(s.a, null).events().size());
+        });
+    }
+
+    /** Its rows have the hashes of pages that the purge has deleted. */
+    @Test
+    void aTableThatIsLostAfterThePurgeIsNotMadeAgain() {
+        Archiving.playArchived((s, _) -> {
+            new Removing(s).erase("other");
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            Base own = s.a.boot().store().trims().base(0).base();
+            s.assume(own.index().getFirst().lastIndex() <= own.sweptThrough());
+            String table = objects(s).name(own.index().getFirst().root().object());
+            Archiving.objects(s).remove(table);
+            s.endChecks();
+            s.endsDown();
+            s.a.boot().engine().histories().dropCaches();
+            s.ask(s.a, s.newRead(null));
+            s.run(30 * SECOND);
+            KnownBug.shows("it stays lost", () -> assertTrue(Archiving.objects(s).containsKey(table), "it stays lost"));
+        });
+    }
+
+    /** It has the hashes of heads that the purge has deleted. */
+    @Test
+    void norIsABaseFromBeforeIt() {
+        Archiving.playArchived((s, _) -> {
+            String base = objects(s).baseName(flush(s, Archiver.Depth.EVENTS).digest());
+            new Removing(s).erase("other");
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            Archiving.objects(s).remove(base);
+            new Removing(s).erase("another");
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            s.run(120 * SECOND);
+            s.endChecks();
+            s.endsDown();
+            KnownBug.shows("it stays lost", () -> assertTrue(Archiving.objects(s).containsKey(base), "it stays lost"));
         });
     }
 

@@ -23,6 +23,7 @@ import dev.hawser.archive.purge.ShardPurge;
 import dev.hawser.directory.Build;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.message.Message;
+import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
@@ -33,11 +34,14 @@ import dev.hawser.protocol.log.PurgeProgress;
 import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.Ruling;
+import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.PurgeCommand;
+import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -236,6 +240,55 @@ class PurgeRecordsTest {
             s.dam(Message.ApprovalRequest.class, s.nodes.toArray(Machine[]::new));
             assertNull(new Removing(s).order(new Change.DeleteTenant(Stage.TENANT)));
             assertTrue(String.valueOf(purge(s, STEADILY)).contains("yet to carry out the deletion"));
+        });
+    }
+
+    /** The recovery goes on from before the stream's event and its erasure, which it does not keep. */
+    private static void loseAnErasure(Stage s, Archivist archivist) {
+        s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+        s.recover();
+        Removing removing = new Removing(s);
+        archivist.flushAll();
+        s.run(2 * SECOND);
+        List<Runnable> copies = Stream.of(s.a, s.b, s.c).map(Machine::copyWithBundle).toList();
+        markAndArchive(s, archivist);
+        removing.erase(Stage.STREAM);
+        s.endChecks();
+        s.endsDown();
+        copies.forEach(Runnable::run);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        assertNotNull(new Salvager(s.world, s.operator, true, List.of()).recover(0));
+        s.run(5 * SECOND);
+    }
+
+    /** As for a tenant that was made after the copies, or an expiry of events from after them. */
+    @Test
+    void aRemovalThatOnlyALostHistoryHasIsPurgedToo() {
+        playKeeping((s, archivist) -> {
+            loseAnErasure(s, archivist);
+            assertTrue(String.valueOf(purge(s, STEADILY)).contains("--drop-lost-history"));
+            assertNotEquals(List.of(), markedObjects(s));
+            assertNull(purge(s, Purge.Drops.LOST_HISTORY, STEADILY));
+            assertEquals(List.of(), markedObjects(s));
+            assertNull(purge(s, STEADILY));
+        });
+    }
+
+    @Test
+    void alsoIfAMovesFirstCopyHasTakenItAlong() {
+        playKeeping((s, archivist) -> {
+            loseAnErasure(s, archivist);
+            Map<String, byte[]> firstCopy = Map.copyOf(Archiving.objects(s));
+            assertNull(purge(s, Purge.Drops.LOST_HISTORY, STEADILY));
+            firstCopy.forEach(Archiving.objects(s)::putIfAbsent);
+            ArchiveLocation next = ArchiveLocation.folder("/new");
+            s.operator.order(new Change.SetArchive(next));
+            s.run(3 * SECOND);
+            s.operator.order(new Change.EndArchiveMove(next));
+            s.run(3 * SECOND);
+            assertNull(purge(s, Purge.Drops.LOST_HISTORY, STEADILY));
+            assertEquals(List.of(), markedObjects(s));
         });
     }
 
