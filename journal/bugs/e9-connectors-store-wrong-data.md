@@ -35,9 +35,12 @@ Each test was seen to fail without its fix.
 
 ## What a last tester broke
 
-A model tester, whose part was the clients, found both.
+A model tester, whose part was the clients, found these.
 
 | How it showed | Cause and fix | Test |
 |---|---|---|
 | A tenant was unfrozen within a tolerant sink's batch, and the task restarted. It stored record 1 behind record 955. | Later records were stored before the refused one's verdict was committed. After such a refusal the batch now only searches that stream for repeats, and its other records are bad too. Committing each verdict at once would take a commit for each record. | `ImporterTest.noSkippedEventIsOvertakenIfItsRefusalCanBeLifted` |
 | A source with `StringConverter` and a router wrote `[B@77a96897`. | Any transformation was taken to make the value text. Of Kafka's own, only `Cast` counts now. | `SettingsIT` |
+| After Kafka had truncated a partition, a tolerant sink dropped every new record below a bad one's offset. | What it knew of offsets outlasted their records. It forgets that once the consumer goes back. | `PartitionsTest.noVerdictOutlastsATruncationOfItsPartition` |
+| With `exactly.once.support=required` on a standalone worker, events overtook a refused one. | The task believed the setting. It now holds records back until it sees a transaction, and fails when it sees none. With `transaction.boundary=interval` its first interval is slow. | `SourceIT.aTaskBelievesInNoTransactionsUntilItSeesThemAndGoesOnFromItsLastRecord` |
+| A paused source copied events that had been erased and purged during the pause. | Its follower had fetched them. The task now fetches again what it has not sent 5 s after its last batch, so a slow source opens its feed that often. | `SourceIT.aRestoreThatLostCopiedEventsStopsTheTaskUntilThatIsAccepted` |

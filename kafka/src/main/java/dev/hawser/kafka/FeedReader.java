@@ -11,6 +11,7 @@ import dev.hawser.client.feed.Follower;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -24,6 +25,7 @@ final class FeedReader implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
     /** Connect can pause or stop a task only between its polls. */
     private static final Duration WAIT = Duration.ofMillis(500);
+    private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final FeedScope scope;
     private final EventMapper mapper;
@@ -32,7 +34,12 @@ final class FeedReader implements AutoCloseable {
     private final HawserClient client;
     private final CopiedHistory history;
     private @Nullable String start;
+    /** Whether {@link #start} has yet to be moved back for a loss that is accepted. */
+    private boolean mayBeLost;
+    /** The follower's last two batches. */
+    private @Nullable FeedBatch previous;
     private @Nullable FeedBatch last;
+    private long takenAt;
     private @Nullable Follower follower;
     private final Warnings outages = new Warnings(LOG,
             "Cannot read all of Hawser's feed just now, and will keep trying: {}");
@@ -46,6 +53,7 @@ final class FeedReader implements AutoCloseable {
                 .withTypes(config.getList(HawserSourceConnector.TYPES).toArray(String[]::new));
         mapper = new EventMapper(config.getString(HawserSourceConnector.TOPIC));
         acceptLoss = config.getBoolean(HawserSourceConnector.ACCEPT_LOSS);
+        mayBeLost = acceptLoss;
         client = Settings.connect(config);
         history = new CopiedHistory(client, scope.tenant(),
                 offset != null && offset.get(CursorOffset.HISTORY) instanceof String name ? name : Histories.ORIGINAL,
@@ -61,8 +69,11 @@ final class FeedReader implements AutoCloseable {
             }
             if (follower == null) {
                 follower = follow();
+                mayBeLost = false;
             }
             FeedBatch batch = follower.next(WAIT);
+            takenAt = System.nanoTime();
+            previous = last;
             last = batch;
             warnOf(follower.trouble());
             batch.gaps().forEach(gap -> LOG.warn("Passing over {}, which Kafka will not get.", gap.describe()));
@@ -70,11 +81,10 @@ final class FeedReader implements AutoCloseable {
                     .mapToObj(i -> mapper.map(batch.events().get(i), new CursorOffset(batch, i, history.name())))
                     .toList();
         } catch (HawserException e) {
-            if (e.code() == ErrorCode.LOST_IN_RESTORE && acceptLoss && follower != null) {
-                follower.close();
-                follower = null;
+            if (e.code() == ErrorCode.LOST_IN_RESTORE && acceptLoss && !mayBeLost) {
+                takeBack(0);
                 history.forget();
-                start = last == null ? start : last.cursor();
+                mayBeLost = true;
             } else if (!e.code().isPassing()) {
                 throw new ConnectException(
                         "Hawser refuses the feed with " + e.code().code() + ": " + e.getMessage() + advice(e.code()),
@@ -85,9 +95,31 @@ final class FeedReader implements AutoCloseable {
         }
     }
 
+    /** Whether what it has fetched has waited so long, as in a pause, that it may have been erased and purged since. */
+    boolean isStale() {
+        return follower != null && System.nanoTime() - takenAt > STALE_NANOS;
+    }
+
+    /** Fetches again so many of the last records, and all that it had fetched ahead. */
+    void takeBack(int records) {
+        if (follower != null) {
+            follower.close();
+            follower = null;
+        }
+        if (last != null && records == 0) {
+            start = last.cursor();
+        } else if (last != null && records < last.events().size()) {
+            start = last.cursorAfter(last.events().size() - records - 1);
+        } else if (previous != null) {
+            start = previous.cursor();
+        }
+        previous = null;
+        last = null;
+    }
+
     private Follower follow() {
         Feeds feeds = Feeds.of(client);
-        if (!acceptLoss || start == null) {
+        if (!mayBeLost || start == null) {
             return feeds.follow(scope, start);
         }
         String cursor = feeds.acceptLoss(scope, start);

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ public final class HawserSourceTask extends SourceTask {
     private final Trials trials = new Trials();
     private volatile @Nullable FeedReader reader;
     private volatile @Nullable Thread poller;
+    private boolean needsTransactions;
+    private volatile boolean lacksTransactions;
 
     @Override
     public String version() {
@@ -27,24 +30,36 @@ public final class HawserSourceTask extends SourceTask {
     public void start(Map<String, String> settings) {
         AbstractConfig config = new AbstractConfig(HawserSourceConnector.definition(), settings, false);
         UnsafeSettings.refuse(HawserSourceConnector.problems(settings));
-        if (UnsafeSettings.requiresExactlyOnce(settings)) {
-            trials.end();
-        }
+        needsTransactions = UnsafeSettings.requiresExactlyOnce(settings);
         reader = new FeedReader(config, context.offsetStorageReader().offset(CursorOffset.PARTITION),
-                UnsafeSettings.requiresExactlyOnce(settings));
+                needsTransactions);
     }
 
     @Override
     public List<SourceRecord> poll() throws InterruptedException {
         poller = Thread.currentThread();
-        if (trials.isEmpty()) {
-            trials.add(Objects.requireNonNull(reader).next());
+        FeedReader feed = Objects.requireNonNull(reader);
+        if (feed.isStale()) {
+            feed.takeBack(trials.discard());
         }
-        return trials.next(VERDICT_WAIT_NANOS);
+        if (trials.isEmpty()) {
+            trials.add(feed.next());
+        }
+        List<SourceRecord> records = trials.next(VERDICT_WAIT_NANOS);
+        if (needsTransactions && lacksTransactions) {
+            throw new ConnectException(
+                    "This worker writes without transactions. Run the connector on distributed workers with"
+                            + " exactly.once.source.support=enabled, or remove exactly.once.support");
+        }
+        return records;
     }
 
+    /** Only a worker without transactions passes on its producer's answers as they come. Connect does not always hold it to the connector's setting. */
     @Override
     public void commitRecord(SourceRecord record, @Nullable RecordMetadata written) {
+        if (!Thread.currentThread().equals(poller)) {
+            lacksTransactions = true;
+        }
         trials.settle(record);
     }
 

@@ -31,6 +31,8 @@ final class Partitions {
     private final Map<TopicPartition, OffsetNote> notes = new HashMap<>();
     /** Every record before these is stored or reported, even if it is still held. */
     private final Map<TopicPartition, Long> floors = new HashMap<>();
+    /** The last offset that has come. */
+    private final Map<TopicPartition, Long> delivered = new HashMap<>();
 
     Partitions(WorkerConsumer consumer, TopicClaims claims, WriteMarks marks) {
         this.marks = marks;
@@ -60,6 +62,7 @@ final class Partitions {
     void close(Collection<TopicPartition> partitions) {
         notes.keySet().removeAll(partitions);
         floors.keySet().removeAll(partitions);
+        delivered.keySet().removeAll(partitions);
         starts.keySet().removeAll(partitions);
         marks.close(partitions);
     }
@@ -97,10 +100,10 @@ final class Partitions {
     private boolean takeId(TopicPartition partition, String id) {
         OffsetNote note = notes.get(partition);
         if (note == null || !note.topicId().equals(id)) {
-            notes.put(partition, new OffsetNote(consumer.clusterId(), id, TopicClaims.NO_MEMO, new TreeSet<>()));
+            begin(partition, id);
             if (note != null) {
                 LOG.warn("The topic of {} was deleted and created again, so it is read from its start", partition);
-                floors.remove(partition);
+                delivered.remove(partition);
                 starts.replace(partition, 0L);
                 return true;
             }
@@ -118,16 +121,32 @@ final class Partitions {
                 throw new ConnectException("Kafka gives no id for the topic of " + partition
                         + ", without which new records could be taken for redeliveries. The brokers need Kafka 2.8 or later");
             } else if (!rewound.contains(partition)) {
-                labelled.add(new Delivered(record, note.clusterId(), note.topicId()));
+                labelled.add(new Delivered(record, noteAt(partition, record.originalKafkaOffset(), note)));
             }
         }
         return labelled;
     }
 
-    /** Null if its topic has been deleted since. */
+    /** The consumer goes back if Kafka has truncated the partition. Other records then have the offsets that were judged. */
+    private OffsetNote noteAt(TopicPartition partition, long offset, OffsetNote note) {
+        Long before = delivered.put(partition, offset);
+        if (offset >= (before == null ? starts.getOrDefault(partition, 0L) : before + 1)) {
+            return note;
+        }
+        return begin(partition, note.topicId());
+    }
+
+    private OffsetNote begin(TopicPartition partition, String topicId) {
+        OffsetNote note = new OffsetNote(consumer.clusterId(), topicId, TopicClaims.NO_MEMO, new TreeSet<>());
+        notes.put(partition, note);
+        floors.remove(partition);
+        return note;
+    }
+
+    /** Null if its topic has been deleted or truncated since. */
+    @SuppressWarnings("ReferenceEquality") // The next note may be equal.
     private @Nullable OffsetNote noteOf(Delivered record) {
-        OffsetNote note = notes.get(record.partition());
-        return note != null && note.topicId().equals(record.topicId()) ? note : null;
+        return notes.get(record.partition()) == record.note() ? record.note() : null;
     }
 
     boolean isSettled(Delivered record) {

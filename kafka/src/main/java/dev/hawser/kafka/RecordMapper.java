@@ -187,8 +187,8 @@ final class RecordMapper {
     }
 
     TopicClaims.Claim claim(Write write) {
-        return claim(write.tenant, write.source.record().originalTopic(), write.source.clusterId(),
-                write.source.topicId());
+        return claim(write.tenant, write.source.record().originalTopic(), write.source.note().clusterId(),
+                write.source.note().topicId());
     }
 
     /** Null if records choose their tenant. */
@@ -204,7 +204,7 @@ final class RecordMapper {
     /** The write's event, if another topic has claimed the name of its own. */
     Event ofLaterTopic(Write write) {
         Event plain = write.event;
-        return new Event(id(write.source.record(), "#" + write.source.topicId()), plain.type(), plain.data(),
+        return new Event(id(write.source.record(), "#" + write.source.note().topicId()), plain.type(), plain.data(),
                 plain.json(), plain.metadata(), plain.occurredAt());
     }
 

@@ -31,6 +31,13 @@ final class Trials {
         waiting.addAll(records);
     }
 
+    /** Returns how many records it held back. */
+    synchronized int discard() {
+        int count = waiting.size();
+        waiting.clear();
+        return count;
+    }
+
     /** Those that may be sent now. It waits so long for the first. */
     synchronized List<SourceRecord> next(long waitNanos) throws InterruptedException {
         for (long end = System.nanoTime() + waitNanos; isHeld() && end - System.nanoTime() > 0;) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -66,7 +67,9 @@ class BatcherTest {
         return IntStream.range(from, to)
                 .mapToObj(offset -> new SinkRecord("bills", partition, null, "k", null, "1", offset)
                         .newRecord("renamed", 9, null, "k", null, "1", null))
-                .map(record -> new Delivered(record, "cluster", "id")).toList();
+                .map(record -> new Delivered(record,
+                        new OffsetNote("kafka", "topic", TopicClaims.NO_MEMO, new TreeSet<>())))
+                .toList();
     }
 
     private static Map<TopicPartition, Long> offsets(long first, long second) {

@@ -1,6 +1,8 @@
 package dev.hawser.kafka;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.connect.sink.SinkRecord;
 import org.junit.jupiter.api.Test;
 
 class PartitionsTest {
@@ -25,6 +28,11 @@ class PartitionsTest {
         @Override
         public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
             return committed;
+        }
+
+        @Override
+        public synchronized void commitSync(Map<TopicPartition, OffsetAndMetadata> offsets) {
+            committed = offsets;
         }
 
         @Override
@@ -70,6 +78,26 @@ class PartitionsTest {
         position = 0;
         partitions.open(List.of(BILLS));
         assertReadsTwiceFromTheStart();
+    }
+
+    @Test
+    void noVerdictOutlastsATruncationOfItsPartition() {
+        open();
+        Delivered bad = deliver(9);
+        assertTrue(partitions.isCondemned(bad));
+        for (int pass = 0; pass < 2; pass++) {
+            // The second is of a batch that was still under way.
+            assertTrue(partitions.condemn(List.of(bad)));
+            Delivered other = deliver(4 + pass);
+            assertFalse(partitions.isSettled(other) || partitions.isCondemned(other));
+            assertEquals(4, partitions.toCommit(Map.of(BILLS, 4L), Set.of(BILLS)).get(BILLS).offset());
+        }
+        assertFalse(partitions.isCondemned(deliver(9)));
+    }
+
+    private Delivered deliver(long offset) {
+        return partitions.label(List.of(new SinkRecord(BILLS.topic(), 0, null, null, null, null, offset)), Set.of())
+                .getFirst();
     }
 
     /** The first records that come may have been fetched from the old topic. */

@@ -3,6 +3,7 @@ package dev.hawser.kafka;
 import static dev.hawser.kafka.Await.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
@@ -14,8 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +29,10 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.connect.errors.ConnectException;
+import org.apache.kafka.connect.runtime.WorkerSourceTaskContext;
+import org.apache.kafka.connect.source.SourceRecord;
+import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Test;
 
 class SourceIT extends Rig {
@@ -216,6 +224,7 @@ class SourceIT extends Rig {
             live.append("cut", "a", "Paid", "1");
             worker.put("cut", live.source("cut"));
             assertValues("cut-out", "1");
+            assertAPauseKeepsNoErasedEvent(live);
             live.admin("archive", "flush");
             assertEquals(0, new ProcessBuilder("cp", "-a", vault, vault + "-kept").start().waitFor());
             live.append("cut", "a", "Paid", "2");
@@ -231,6 +240,61 @@ class SourceIT extends Rig {
             assertValues("cut-out", "1", "2", "3");
             assertTrue(worker.process.log().contains("Going on from where a restore cut"));
         }
+    }
+
+    private static void assertAPauseKeepsNoErasedEvent(Hawser live) throws Exception {
+        live.createTenant("paused", 1);
+        worker.put("paused", live.source("paused"));
+        live.append("paused", "a", "Paid", "1");
+        assertValues("paused-out", "1");
+        worker.call("PUT", "/connectors/paused/pause", null);
+        eventually(() -> assertEquals("PAUSED", worker.status("paused").at("/tasks/0/state").asText()));
+        live.append("paused", "left", "Paid", "2");
+        live.append("paused", "a", "Paid", "3");
+        // For longer than a fetched page may be kept.
+        Thread.sleep(5100);
+        live.admin("stream", "erase", "paused", "left", "--yes");
+        worker.resume("paused");
+        assertValues("paused-out", "1", "3");
+        worker.stop("paused");
+    }
+
+    /** This test stands in for a worker without transactions, whose producer is slow to answer. */
+    @Test
+    void aTaskBelievesInNoTransactionsUntilItSeesThemAndGoesOnFromItsLastRecord() throws Exception {
+        hawser.createTenant("alone", 1);
+        Stream.of("1", "2", "3").forEach(data -> hawser.append("alone", "a", "Paid", data));
+        HawserSourceTask task = new HawserSourceTask();
+        task.initialize(new WorkerSourceTaskContext(new OffsetStorageReader() {
+            @Override
+            public <T> Map<String, Object> offset(Map<String, T> partition) {
+                return null;
+            }
+
+            @Override
+            public <T> Map<Map<String, T>, Map<String, Object>> offsets(Collection<Map<String, T>> partitions) {
+                return Map.of();
+            }
+        }, null, null, null, null));
+        task.start(hawser.source("alone", "exactly.once.support=required"));
+        try {
+            SourceRecord first = awaitOnly(task, "1");
+            Thread.sleep(5100);
+            task.commitRecord(first, null);
+            SourceRecord second = awaitOnly(task, "2");
+            CompletableFuture.runAsync(() -> task.commitRecord(second, null)).join();
+            assertTrue(assertThrows(ConnectException.class, task::poll).getMessage().contains("without transactions"));
+        } finally {
+            task.stop();
+        }
+    }
+
+    private static SourceRecord awaitOnly(HawserSourceTask task, String value) throws Exception {
+        List<SourceRecord> records = new ArrayList<>();
+        eventually(() -> assertTrue(records.addAll(task.poll())));
+        assertEquals(List.of(value),
+                records.stream().map(record -> new String((byte[]) record.value(), UTF_8)).toList());
+        return records.getFirst();
     }
 
     private static void assertValues(String topic, String... values) throws Exception {
