@@ -2,6 +2,7 @@ package dev.hawser.sim.faults;
 
 import static dev.hawser.sim.world.Scheduler.SECOND;
 
+import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
@@ -85,13 +86,16 @@ final class Erasers {
                 .removeIf(each -> each.getValue() == last.entry.shard() && !made.contains(each.getKey()));
     }
 
-    /** Asks every node for each stream whose erasure was acknowledged. */
-    void requireHidden() {
+    /** Asks every node for each stream whose erasure was acknowledged. Returns those that no node calls erased. */
+    Set<String> requireHidden() {
+        Set<String> unconfirmed = new TreeSet<>(acknowledged.keySet());
         for (String stream : acknowledged.keySet()) {
             List.copyOf(world.network.running()).forEach(boot -> world.call(boot,
                     new Request.Read(writer, TENANT, stream, 0, 1, true, null), reply -> {
                         if (reply instanceof Reply.Page) {
                             shown.add(stream);
+                        } else if (reply instanceof Reply.Failure failure && failure.code() == ErrorCode.ERASED) {
+                            unconfirmed.remove(stream);
                         }
                     }));
         }
@@ -99,6 +103,7 @@ final class Erasers {
         if (!shown.isEmpty()) {
             throw new Violation("erasure", "a recovery has undone that of " + shown);
         }
+        return unconfirmed;
     }
 
     /** It stops before it may delete anything, since no copy from before that can be put back. */
@@ -119,6 +124,10 @@ final class Erasers {
         goesOn = true;
         world.scheduler.runUntil(() -> earlier == null || earlier.hasEnded(), 600 * SECOND);
         new Purger(world, operator).purgeUntilGone();
+        Set<String> unconfirmed = requireHidden();
+        if (!unconfirmed.isEmpty()) {
+            throw new Violation("erasure", "no node says that " + unconfirmed + " are erased");
+        }
         IntStream.range(0, world.shape.shards()).forEach(shard -> GoneIsGone.searchFrom(world, check.tip(shard)));
     }
 }
