@@ -69,6 +69,7 @@ final class BaseOffers {
             // A leader with no majority steps down about when its wait for the checkpoint would end.
             if (backlog.urgency() == Urgency.BLOCKING) {
                 copy.start(backlog);
+                wantNewest(shard);
             }
             long index = shard.replica.log().committedControlIndex();
             boolean isOlder = certificate.through() < TrimSchedule.certified(shard);
@@ -76,6 +77,14 @@ final class BaseOffers {
                     control -> link(shard, backlog, control));
         } else {
             copy.start(backlog);
+        }
+    }
+
+    /** No copy gets past a purged entry, so the member may need a base that is its own proof. */
+    private void wantNewest(HostedShard shard) {
+        ArchiveCertificate newest = shard.replica.log().archived();
+        if (newest != null && areInForce(shard.id, newest.statement().generation(), newest.seals())) {
+            readBack.want(shard, newest.through());
         }
     }
 

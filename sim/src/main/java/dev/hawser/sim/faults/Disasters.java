@@ -353,12 +353,13 @@ public final class Disasters {
         return true;
     }
 
-    /** A thief could have made such a certificate, so no erasure can be kept on its word. */
-    private boolean hasRetiredSigner(Catalog catalog, int shard) {
+    /** A thief or former members could have made such a certificate, so no erasure can be kept on its word. */
+    private boolean hasFormerSigner(Catalog catalog, int shard) {
         Directory directory = world.history.directory();
         return new StoreGate(catalog, directory, new Proofs(directory), _ -> {}).certificates(shard)
-                .flatMap(certificate -> certificate.seals().stream())
-                .anyMatch(seal -> directory.isRetired(seal.node(), seal.signer().rank()));
+                .anyMatch(certificate -> certificate.statement().generation() < directory.settledGeneration(shard)
+                        || certificate.seals().stream()
+                                .anyMatch(seal -> directory.isRetired(seal.node(), seal.signer().rank())));
     }
 
     /** For a command that asks which copy to keep. */
@@ -426,8 +427,9 @@ public final class Disasters {
             Stream.ofNullable(record).forEach(records::add);
             needsARestore |= salvager.hasMetAPurge();
             isDoubted |= salvager.hasWaivedErasures();
-            if (isDoubted && !hasRetiredSigner(catalog, shard)) {
-                throw new Violation("erasure", "those of shard " + shard + " are doubted, and no signer is retired");
+            if (isDoubted && !hasFormerSigner(catalog, shard)) {
+                throw new Violation("erasure",
+                        "those of shard " + shard + " are doubted, and every signer is in force");
             }
             if (needsARestore && survived.stream().anyMatch(fact -> OneHistory.holds(fact, purged.get(shard)))) {
                 throw new Violation("progress", "a copy of shard " + shard + " from after the purge is refused");
@@ -446,6 +448,7 @@ public final class Disasters {
             Predicate<Replica> recovered = replica -> record == null
                     ? records.contains(replica.history())
                     : replica.history().equals(record);
+            refused = nodes != null && record == null && !salvager.hasMetAPurge();
             if (world.scheduler.runUntil(() -> serving(shard).anyMatch(recovered),
                     (record == null ? 3 : 20) * SECOND)) {
                 Replica leader = serving(shard).filter(recovered).findFirst().orElseThrow();
@@ -460,7 +463,6 @@ public final class Disasters {
                 }
                 continue;
             }
-            refused = nodes != null && record == null && !salvager.hasMetAPurge();
             if (record != null && !stumbles) {
                 break;
             }

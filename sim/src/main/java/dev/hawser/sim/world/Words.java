@@ -67,6 +67,7 @@ public final class Words {
         return message.getClass().getSimpleName() + shard + switch (message) {
             case Message.Append m -> "term " + m.term() + " " + of(m.batches().getFirst().first().position()) + ".."
                     + of(m.batches().getLast().last().position());
+            case Message.InHistory m -> brief(m.history().high()) + " " + of(m.message());
             case Message.Copy m -> "term " + m.term() + " " + m.run().firstIndex() + ".." + of(m.run().end());
             case Message.RunRepairRequest m -> "from " + m.from();
             case Message.Ack m -> "term " + m.term() + " " + of(m.synced()) + " " + of(m.incarnation())

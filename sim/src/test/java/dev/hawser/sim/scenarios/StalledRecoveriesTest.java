@@ -3,12 +3,14 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.scenarios.Stage.STREAM;
 import static dev.hawser.sim.scenarios.Stage.assertRefused;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -20,7 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Recoveries beside erasures and purges that leave a shard down. */
+/** Recoveries beside erasures and purges that could leave a shard down. */
 class StalledRecoveriesTest {
     private static Salvager heedingTheArchive(Stage s) {
         return new Salvager(s.world, s.operator).heeding(new Catalog(s.world.archive, 0));
@@ -60,6 +62,32 @@ class StalledRecoveriesTest {
             assertNotNull(heedingTheArchive(s).recover(0));
             s.run(10 * SECOND);
             List.of(s.a, s.b, s.c).forEach(node -> assertRefused(s.ask(node, s.newRead(null)), ErrorCode.ERASED));
+        });
+    }
+
+    /** Retired keys have signed the base that C has, and no log takes a purged entry. C would read a newer base back in minutes. */
+    @Test
+    void emptiedFoundersStartFromANewerBaseAfterAPurgeAndARotation() {
+        Archiving.playArchived((s, archivist) -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, "purged", 0, s.newAppend().events()));
+            new Removing(s).erase("purged");
+            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+            s.rotate(s.a, s.b, s.c);
+            Archiving.archive(s, archivist, 1);
+            // C stores a commit with the next entry.
+            Archiving.commit(s, s.newAppend());
+            s.run(SECOND);
+            s.endChecks();
+            s.endsDown();
+            s.c.kill();
+            List.of(s.a, s.b).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            assertNotNull(heedingTheArchive(s).recover(0));
+            s.within(20 * SECOND, "it serves", () -> s.replica(s.c).takesProposals());
+            assertEquals(23, s.read(s.a, null).head());
         });
     }
 
