@@ -13,3 +13,6 @@
 | `founding-is-not-recorded` | The rule for clusters below level 5 covers a shard with tenants. | A shard with none |
 | `listen-until-level` | Orders and heartbeats were delayed alike, so a node was level now and then. | Orders come later than heartbeats. |
 | `rival-only-at-the-end` | Asking for ever earlier entries finds the rival too, one entry a round. | 60 entries that nobody signs |
+| `slow-sync-waits-for-a-flush` | Both waits had become shorter: 2.8 ms, and 3.3 with the bug. | A bound of 3.05 ms, where it was 3.35 |
+| `vouch-for-a-blank-disk` | The directory's record of a founding now stops those members first. | The same script, cut off from the directory |
+| `vote-by-length-alone` | None of 1,000 seeds reached it. | A script that `MisledReplicaTest` already had |

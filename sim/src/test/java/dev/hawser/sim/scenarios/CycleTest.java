@@ -21,7 +21,7 @@ class CycleTest {
     private static final Shape BUSY = new Shape(5, 5, 10, 200 * MICRO, 20 * MICRO, 64,
             Settings.DEFAULT_REPAIR_GRACE_MILLIS, false, true, false);
 
-    /** From taking to acking is then about 3 ms. It is 3.7 if the ack waits for the next flush. */
+    /** From taking to acking is then about 2.8 ms. It is 3.3 if the ack waits for the next flush. */
     @Test
     void aBlockIsAckedAsSoonAsItsSlowSyncEnds() {
         WideLoad.play(BUSY, (s, load) -> {
@@ -48,7 +48,7 @@ class CycleTest {
                 }
             });
             load.run(1);
-            assertTrue(waits.getCount() > 200 && waits.getAverage() < 3350 * MICRO, waits::toString);
+            assertTrue(waits.getCount() > 200 && waits.getAverage() < 3050 * MICRO, waits::toString);
         });
     }
 }

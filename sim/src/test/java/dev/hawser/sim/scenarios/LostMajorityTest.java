@@ -229,10 +229,15 @@ class LostMajorityTest {
         });
     }
 
-    @Test
-    void noWordMakesThemCountWhileAMemberIsAway() {
+    /** A node that hears from the directory also knows that the shard has begun. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noWordMakesThemCountWhileAMemberIsAway(boolean hearOfTheDirectory) {
         Stage.play(THREE_OF_FIVE, s -> {
             s.c.kill();
+            if (!hearOfTheDirectory) {
+                s.isolate(s.a, s.b);
+            }
             List<Machine> rebuilt = List.of(s.a, s.b);
             rebuilt.forEach(Machine::restoreFirstBoot);
             rebuilt.forEach(Machine::start);
@@ -241,6 +246,8 @@ class LostMajorityTest {
             s.never(10 * SECOND, "a leader after `node lost`", () -> s.anyLeads(s.a, s.b));
             rebuilt.forEach(machine -> s.operator.vouch(machine.boot()));
             s.never(10 * SECOND, "a leader after a vouch", () -> s.anyLeads(s.a, s.b));
+            assertTrue(rebuilt.stream().map(s::replica)
+                    .noneMatch(replica -> replica.incarnation().recoveryStatus() == RecoveryStatus.VOUCHED));
             s.endsDown();
         });
     }
