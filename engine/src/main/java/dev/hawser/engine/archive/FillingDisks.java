@@ -50,7 +50,8 @@ final class FillingDisks {
 
     /** The least room that the majority of any shard which this node leads has left, or {@link #NOT_FILLING}. */
     long leastRoom() {
-        return rooms.isEmpty()
+        // Members only read the store, so they miss an outage of its writes.
+        return rooms.isEmpty() || set.histories.health.hasOutage()
                 ? NOT_FILLING
                 : shards().filter(shard -> shard.replica.leads())
                         .map(shard -> shard.replica.log().configuration().voters()).distinct()

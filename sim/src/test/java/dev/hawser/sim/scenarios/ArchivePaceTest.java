@@ -99,6 +99,24 @@ class ArchivePaceTest {
         });
     }
 
+    /** They only read, and so know of no outage. The pace would hold all of their leader's shards, and give them no room. */
+    @Test
+    void membersThatFillWhileTheStoreTakesNoWritesSlowNothing() {
+        playWithSlowTrims(2, (s, leader) -> {
+            s.world.archive.set(Fault.FULL, 1);
+            Machine small = Archiving.followers(s).getFirst();
+            for (int seconds = 0; seconds < 30 && !Archiving.isFull(small); seconds++) {
+                for (int i = 0; i < SECOND / PERIOD && !Archiving.isFull(small); i++) {
+                    s.send(leader, s.newAppend(Request.Append.ANY_VERSION, EVENT_BYTES));
+                    s.run(PERIOD);
+                }
+                assertFalse(hasAlarm(s, leader));
+            }
+            assertTrue(Archiving.isFull(small));
+            s.world.archive.heal();
+        });
+    }
+
     @Test
     void oneThatTheMajorityCanDoWithoutSlowsNothing() {
         playWithSlowTrims(1, (s, leader) -> {
