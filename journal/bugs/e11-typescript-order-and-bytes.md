@@ -37,3 +37,4 @@ A model tester, whose part was the clients, found these. Each test was seen to f
 | A rewritten `ca.pem` stranded a TypeScript client whose seed was down. | `Nodes.renew` forgot the nodes that it had found. They stay, unless all the seeds are new. | `trust.test.js` |
 | `dataJson` and `RawJson` lost the white space around a value. | The scanner passed over it, and a body cannot hold it. An append takes `data_text` as an import does, which a node of `66bfdd3c` refuses. | `calls.test.js` |
 | A node that had not heard of a new tenant gave 403 for its receipts and exports. | It now forbids only once its directory is shown to be current. A first fix asked other nodes with the caller's key, which passed the test, and gave 401 in the tester's script. | `UnknownTenantTest` |
+| In a store's outage, one unknown outcome stopped a trimmed stream's appends. | The read with the last token needed the archive. The client now goes on without it, after one deadline, as with a credential that only writes. | `outcomes.test.js` |

@@ -44,3 +44,5 @@ A model tester, whose part was the clients, found these.
 | After Kafka had truncated a partition, a tolerant sink dropped every new record below a bad one's offset. | What it knew of offsets outlasted their records. It forgets that once the consumer goes back. | `PartitionsTest.noVerdictOutlastsATruncationOfItsPartition` |
 | With `exactly.once.support=required` on a standalone worker, events overtook a refused one. | The task believed the setting. It now holds records back until it sees a transaction, and fails when it sees none. With `transaction.boundary=interval` its first interval is slow. | `SourceIT.aTaskBelievesInNoTransactionsUntilItSeesThemAndGoesOnFromItsLastRecord` |
 | A paused source copied events that had been erased and purged during the pause. | Its follower had fetched them. The task now fetches again what it has not sent 5 s after its last batch, so a slow source opens its feed that often. | `SourceIT.aRestoreThatLostCopiedEventsStopsTheTaskUntilThatIsAccepted` |
+| `JsonConverter` stored 18446744073709551615 as -1 under a null schema. | Only keys were checked for a schema. Such a value is a bad record too. | `SinkIT.aConvertersStructuresBecomeJson` |
+| An event overtook a refused one of another type, if a router joined their topics. | A stream had one record under way for each topic. It now has one in all. | `SourceIT.aTaskBelievesInNoTransactionsUntilItSeesThemAndGoesOnFromItsLastRecord` |

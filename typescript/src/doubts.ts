@@ -26,6 +26,8 @@ interface Doubt {
 const ORIGINAL = 1;
 /** Refusals that every try of the same request gets, whenever it arrives. */
 const FINAL = ['id_conflict', 'erased', 'bad_request', 'too_large'];
+/** Nodes have these words in a refusal for want of the archive. */
+const OF_THE_ARCHIVE = 'needs the archive';
 /** At least so many streams' last successes are kept, and at most twice as many. */
 const REMEMBERED_STREAMS = 50_000;
 
@@ -106,14 +108,17 @@ export class Doubts {
     }
   }
 
-  /** Others may have filled the stream again. A credential that only writes cannot tell, and goes by its version alone. */
+  /**
+   * Others may have filled the stream again. A credential that only writes cannot tell, nor can a node that has trimmed
+   * that success while the archive is down. The version and the history then decide alone.
+   */
   async #isLost({ tenant, stream }: Target, { token }: Success): Promise<boolean> {
     const path = `${streamPath(tenant, stream)}/events${query({ token, limit: 1, direction: 'backward' })}`;
     try {
       await this.#cluster.call({ method: 'GET', path });
       return false;
     } catch (error) {
-      if (!(error instanceof HawserError) || error.retryable) throw error;
+      if (!(error instanceof HawserError) || (error.retryable && !error.message.includes(OF_THE_ARCHIVE))) throw error;
       return error.code === 'lost_in_restore' || error.code === 'bad_token';
     }
   }

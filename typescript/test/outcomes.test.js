@@ -354,6 +354,18 @@ test('an unknown append is not sent past the loss of those before it', async (t)
   }
 });
 
+test('an unknown append does not wait for the archive', async (t) => {
+  const node = await standIn(t, cluster, 1, (call) => {
+    if (call.url.includes('token')) return call.refuse(503, 'disk_full', { detail: 'this needs the archive' });
+    return ([unclear['a 504'], refuses(503, 'disk_full')][call.count - 2] ?? saves)(call);
+  });
+  const tenant = (await clientOf(t, [node])).tenant('t');
+  await tenant.append('s', EVENT);
+  await assert.rejects(tenant.append('s', { id: 'b', data: 2 }), OutcomeUnknownError);
+  assert.deepEqual(await tenant.append('s', { id: 'c', data: 3 }), SAVED);
+  assert.equal(JSON.parse(node.requests.at(-2).body).expected_version, SAVED.version);
+});
+
 test('an unknown append is sent again only in its own history, though no success is remembered', async (t) => {
   const moved = (history) => refuses(410, 'lost_in_restore', { history });
   const unknown = [unclear['a 504'], refuses(503, 'disk_full')];

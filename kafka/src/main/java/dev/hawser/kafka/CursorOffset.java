@@ -26,6 +26,10 @@ final class CursorOffset extends AbstractMap<String, String> {
         this.position = position;
     }
 
+    String tenant() {
+        return batch.events().get(position).tenant();
+    }
+
     @Override
     public Set<Map.Entry<String, String>> entrySet() {
         Map.Entry<String, String> cursor = Map.entry(KEY, batch.cursorAfter(position));

@@ -131,9 +131,11 @@ final class RecordMapper {
     /** Throws {@link DataException} for a record that no cluster would take. */
     Write map(Delivered source) {
         SinkRecord record = source.record();
-        if (keysAreParsed && record.keySchema() == null && record.key() != null && !(record.key() instanceof String)) {
-            throw new DataException(
-                    "its key is no string, so JsonConverter may have changed it; set key.converter to ByteArrayConverter");
+        if (keysAreParsed) {
+            refuseSchemaless("key", record.keySchema(), record.key());
+        }
+        if (valuesAreParsed) {
+            refuseSchemaless("value", record.valueSchema(), record.value());
         }
         if (keysAreDecoded) {
             refuseReplaced("key", record.keySchema(), record.key());
@@ -162,6 +164,14 @@ final class RecordMapper {
                     + HawserSinkConnector.FORMAT + " to binary");
         }
         return write;
+    }
+
+    private static void refuseSchemaless(String part, @Nullable Schema schema, @Nullable Object value) {
+        if (schema == null && value != null && !(value instanceof String)) {
+            throw new DataException(
+                    "its " + part + " is no string and has no schema, so JsonConverter may have changed it; set " + part
+                            + ".converter to ByteArrayConverter");
+        }
     }
 
     /** {@code StringConverter} puts U+FFFD for whatever it cannot decode, so that different keys become one. */

@@ -13,9 +13,10 @@ import org.apache.kafka.connect.source.SourceRecord;
  * outside a transaction the later ones would be written ahead of it.
  */
 final class Trials {
-    private record Stream(String topic, Object key) {
+    /** Whatever their topics, which a transformation may join. */
+    private record Stream(String tenant, Object key) {
         Stream(SourceRecord record) {
-            this(record.topic(), record.key());
+            this(((CursorOffset) record.sourceOffset()).tenant(), record.key());
         }
     }
 

@@ -54,6 +54,11 @@ class SinkIT extends SinkRig {
         runSink(2, "value.converter=org.apache.kafka.connect.json.JsonConverter",
                 "value.converter.replace.null.with.default=false");
         assertEquals(List.of("{\"cents\":9007199254740993,\"note\":null}", "\"123\""), hawser.data(name));
+
+        broker.send(name, "a", """
+                {"schema": null, "payload": 18446744073709551615}""");
+        worker.awaitFailure(name, "set value.converter to ByteArrayConverter");
+        assertEquals(2, hawser.data(name).size());
     }
 
     @Test

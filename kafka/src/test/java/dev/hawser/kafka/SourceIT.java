@@ -263,7 +263,7 @@ class SourceIT extends Rig {
     @Test
     void aTaskBelievesInNoTransactionsUntilItSeesThemAndGoesOnFromItsLastRecord() throws Exception {
         hawser.createTenant("alone", 1);
-        Stream.of("1", "2", "3").forEach(data -> hawser.append("alone", "a", "Paid", data));
+        Stream.of("1", "2", "3").forEach(data -> hawser.append("alone", "a", "Type" + data, data));
         HawserSourceTask task = new HawserSourceTask();
         task.initialize(new WorkerSourceTaskContext(new OffsetStorageReader() {
             @Override
@@ -276,7 +276,7 @@ class SourceIT extends Rig {
                 return Map.of();
             }
         }, null, null, null, null));
-        task.start(hawser.source("alone", "exactly.once.support=required"));
+        task.start(hawser.source("alone", "exactly.once.support=required", "hawser.topic=alone-{type}"));
         try {
             SourceRecord first = awaitOnly(task, "1");
             Thread.sleep(5100);
