@@ -18,6 +18,7 @@ import dev.hawser.protocol.quorum.ArchiveStatement;
 import dev.hawser.storage.catalog.Manifest;
 import dev.hawser.storage.disk.Checksums;
 import dev.hawser.storage.disk.Disk;
+import dev.hawser.storage.disk.SimulatedDisk;
 import dev.hawser.storage.disk.WholeFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -159,6 +160,30 @@ class TrimTest {
         trimAllBut(s, 10);
         s.tick(3);
         rebuild(s);
+    }
+
+    /** An idle shard keeps the manifest's segments alive, and the entries that linked it to the kept ones are freed. */
+    @Test
+    void anOldManifestAloneLosesNothingThatFollowsALaterTrim() throws IOException {
+        SteppedStore s = storeWithLargerSegments();
+        IntStream.range(0, 3000).forEach(_ -> append(s, 3));
+        s.tick(2);
+        SimulatedDisk then = s.disk.copy();
+        appendBlocks(s, 3000);
+        trimAllBut(s, 10);
+        s.tick(3);
+        markDurable();
+        s.disk.kill();
+        s.disk.delete(Manifest.FILE);
+        try (Disk disk = s.disk.mount()) {
+            for (String name : then.names()) {
+                if ((name.equals(Manifest.FILE) || name.startsWith("index-")) && !s.disk.names().contains(name)) {
+                    WholeFiles.replace(disk, name, then.contents(name));
+                }
+            }
+        }
+        s.start();
+        check(s);
     }
 
     /** On a node with no time to spare, where a job that has taken a step goes on only if it is late. */

@@ -55,11 +55,16 @@ public record Recovery(Catalog catalog, Indexer indexer, long end, Holes holes, 
         if (manifest != null && whole.get() && files.stillHolds(manifest.segments())) {
             Indexer indexer = new Indexer(disk, files, state, settings);
             try {
-                return new Attempt(disk, files, settings, indexer, manifest, Map.of())
-                        .run(knownDurable, isIntact);
+                Attempt brief = new Attempt(disk, files, settings, indexer, manifest, Map.of());
+                Recovery recovery = brief.run(knownDurable, isIntact);
+                // The manifest may be an old one, and the entries that followed it trimmed and freed since.
+                if (!brief.replay.missedRuns) {
+                    return recovery;
+                }
             } catch (IndexDamagedException | DamagedException | InternalError e) {
-                indexer.close();
+                // The whole log decides.
             }
+            indexer.close();
         }
         Manifest.delete(disk);
         Manifest nothing = new Manifest(Catalog.Image.empty(settings), List.of(), List.of(), Backlog.NONE);
