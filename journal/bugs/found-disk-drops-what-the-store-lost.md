@@ -5,5 +5,5 @@
 - **Cause.** `LastReadings` read as far as any certificate showed. It took the rest to be on the members' disks, which may have trimmed it.
 - **Fix.** The reading says how far it came, and `OverruledLogs` sets the rest aside.
 - **Test.** `PutBackTest.aFoundDiskSetsAsideWhatTheStoreHasLostWithItsCertificates`; planted as `unread-tail-is-spare`.
-- **What went wrong, and is left.** At first a log that retired keys had misled set its forged tail aside too, and `FreshEvidenceTest` failed. Such a log still drops what no certificate covers.
+- **What went wrong.** At first a log that retired keys had misled set its forged tail aside too, and `FreshEvidenceTest` failed. Letting such a log drop that tail [was a loss too](rotation-drops-a-returning-disk.md).
 - **Cost.** An overruled log with unarchived events now always leaves a file, which a purge asks to have deleted.

@@ -109,7 +109,7 @@ final class LastReadings implements ArchiveEvidence {
         if (isRead(shard, through, new Question(Urgency.ARCHIVE, Outcome.READ,
                 _ -> inForceAfter(shard, known).findFirst().orElse(own), () -> {}))) {
             Reading reading = readings.get(shard);
-            return new Finding(true, reading == null || !reading.isRead ? through : Math.min(through, reading.covered));
+            return new Finding(reading == null || !reading.isRead ? through : Math.min(through, reading.covered));
         }
         return Objects.requireNonNull(readings.get(shard)).restNanos > 0 ? Finding.FAILED : null;
     }

@@ -9,8 +9,8 @@ public interface ArchiveEvidence {
     boolean hasAll(HostedShard shard, long through, Id128 history);
 
     /** A reading has proved the log to be spare through an index. */
-    record Finding(boolean isSound, long through) {
-        public static final Finding FAILED = new Finding(false, 0);
+    record Finding(long through) {
+        public static final Finding FAILED = new Finding(0);
     }
 
     /**

@@ -14,7 +14,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +28,15 @@ public record OverruledLogs(ShardSet shards) {
 
     /** Halts the replica, and gives it to {@code replace} once nothing can be lost. The shard has kept its entries through {@code shared}. */
     public void setAside(HostedShard shard, long shared, Consumer<HostedShard> replace) {
-        giveUp(shard, "shard-", shared, ArchiveEvidence.Finding::through, replace);
+        giveUp(shard, "shard-", shared, replace);
     }
 
-    /** The same for a log that retired keys may have added to. Nothing that the shard lacks of it was acknowledged. */
+    /** The same for a log that retired keys may have added to. They may also have been retired after a put-back that lost its events. */
     void dropMisled(HostedShard shard, Consumer<HostedShard> replace) {
-        // What no certificate covers is mostly the forgery, which nobody should be invited to import.
-        giveUp(shard, "misled-shard-", Long.MAX_VALUE, found -> found.isSound() ? Long.MAX_VALUE : 0, replace);
+        giveUp(shard, "misled-shard-", 0, replace);
     }
 
-    private void giveUp(HostedShard shard, String prefix, long shared, ToLongFunction<ArchiveEvidence.Finding> spare,
-            Consumer<HostedShard> replace) {
+    private void giveUp(HostedShard shard, String prefix, long shared, Consumer<HostedShard> replace) {
         if (shared == Long.MAX_VALUE && needsNoEvidence(shard)) {
             replace.accept(shard);
             return;
@@ -47,7 +44,7 @@ public record OverruledLogs(ShardSet shards) {
         HostedShard halted = shards.restart(shard, shard.replica.hardState());
         halted.halt();
         awaitEvidence(halted, shared, shards.loop.now(),
-                found -> write(halted, prefix, spare.applyAsLong(found), replace));
+                found -> write(halted, prefix, found.through(), replace));
     }
 
     private boolean needsNoEvidence(HostedShard shard) {
@@ -70,7 +67,7 @@ public record OverruledLogs(ShardSet shards) {
 
     private ArchiveEvidence.@Nullable Finding finding(HostedShard shard, long shared, long since) {
         if (shared == 0 || needsNoEvidence(shard)) {
-            return new ArchiveEvidence.Finding(true, shared);
+            return new ArchiveEvidence.Finding(shared);
         } else if (shards.mustKeepLogs()) {
             return shards.loop.now() - since > shards.loop.timeouts.stragglers()
                     ? ArchiveEvidence.Finding.FAILED

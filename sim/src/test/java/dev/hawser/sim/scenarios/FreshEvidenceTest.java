@@ -175,7 +175,34 @@ class FreshEvidenceTest {
             s.world.archive.hide(name -> isLost && name.matches(BODIES));
             s.network.heal();
             s.within(30 * SECOND, "it drops its log", () -> !s.replica(s.c).log().holds(forged));
-            assertEquals(isLost, !s.c.setAside.isEmpty());
+            assertEquals(22,
+                    s.c.setAside.stream().filter(entry -> s.replica(s.a).log().holds(entry.position())).count());
+        });
+    }
+
+    /** The put-back has no record, so to C its own acknowledged event looks like a forgery. */
+    @Test
+    void aRotationAfterAPutBackDropsNoEventOfAReturningDisk() {
+        Stage.play(Archiving.THREE_OF_SIX, s -> {
+            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+            s.recover();
+            List<Runnable> putBacks = Stream.of(s.a, s.b).map(Machine::copyWithBundle).toList();
+            s.commit();
+            s.run(2 * SECOND);
+            LogPosition acknowledged = s.last(s.c);
+            s.endChecks();
+            s.isolate(s.c);
+            putBacks.forEach(Runnable::run);
+            List.of(s.a, s.b).forEach(Machine::start);
+            s.run(5 * SECOND);
+            List.of(s.a, s.b).forEach(node -> s.operator.vouch(node.boot()));
+            IntStream.range(0, 5).forEach(_ -> s.commit(s.a, s.b));
+            s.operator.rotateKeys(Stage.ids(s.a));
+            s.run(10 * SECOND);
+            s.network.heal();
+            s.within(30 * SECOND, "it drops its log", () -> !s.replica(s.c).log().holds(acknowledged));
+            assertTrue(s.c.setAside.stream().anyMatch(entry -> entry.position().equals(acknowledged)));
+            s.endsDown();
         });
     }
 
