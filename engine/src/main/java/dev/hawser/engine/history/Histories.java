@@ -7,6 +7,7 @@ import dev.hawser.archive.pages.Shelf;
 import dev.hawser.archive.pages.Spool;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Build;
 import dev.hawser.engine.loop.Loop;
 import dev.hawser.engine.loop.Waits;
 import dev.hawser.pools.Payer;
@@ -116,8 +117,8 @@ public final class Histories {
             if (missed != null && !objects(shard).editions(missed).isEmpty()) {
                 throw failure;
             }
-            ObjectStore former = failure.kind() == StoreException.Kind.MISSING ? loop.platform.formerArchive() : null;
-            if (former == null || loop.platform.nanos() - formerRestsUntil < 0) {
+            ObjectStore former = failure.kind() == StoreException.Kind.MISSING ? former() : null;
+            if (former == null) {
                 throw told(shard, failure);
             }
             health.failed(failure);
@@ -132,11 +133,17 @@ public final class Histories {
         }
     }
 
+    /** No purge reaches the old place, so it is not read once a removal can be called gone. */
+    private @Nullable ObjectStore former() {
+        boolean hasEnded = loop.directory.level() >= Build.FIFTH_LEVEL && !loop.directory.isArchiveMoving();
+        return hasEnded || loop.platform.nanos() - formerRestsUntil < 0 ? null : loop.platform.formerArchive();
+    }
+
     /** For a reader that has missed one of the originals. */
     List<ObjectId> editions(int shard, List<ObjectId> originals) {
         List<ObjectId> listed = objects(shard).editions(originals);
-        ObjectStore former = loop.platform.formerArchive();
-        return !listed.isEmpty() || former == null || loop.platform.nanos() - formerRestsUntil < 0
+        ObjectStore former = former();
+        return !listed.isEmpty() || former == null
                 ? listed
                 : new ShardObjects(former, loop.cluster(), shard).editions(originals);
     }

@@ -63,6 +63,7 @@ public final class Boot implements Platform {
     private long stepAt = NEVER;
     private long stepsAsked;
     private long readDelayNanos;
+    private @Nullable ObjectStore formerArchive;
     /** Negative but in a read of the archive, whose clock shows the time that its own calls have taken. */
     private long owedBeforeRead = -1;
     private long tasksUntilDelay;
@@ -328,9 +329,10 @@ public final class Boot implements Platform {
 
     @Override
     public @Nullable ObjectStore formerArchive() {
-        return engine == null || !engine.directory().isArchiveMoving() || world.otherArchives.isEmpty()
-                ? null
-                : world.otherArchives.getOrDefault(engine.directory().formerArchive(), world.archive);
+        if (engine != null && engine.directory().isArchiveMoving() && !world.otherArchives.isEmpty()) {
+            formerArchive = world.otherArchives.getOrDefault(engine.directory().formerArchive(), world.archive);
+        }
+        return formerArchive;
     }
 
     @Override

@@ -26,10 +26,12 @@ import dev.hawser.api.StreamHead;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.FaultyStore.Fault;
+import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Rejection;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
@@ -212,6 +214,30 @@ class TrimmingTest {
             Reply.Streams page = (Reply.Streams) s.ask(s.c, list);
             assertEquals(List.of(Stage.STREAM), page.streams().stream().map(StreamHead::name).toList());
             assertEquals(s.ask(s.a, list), page);
+        });
+    }
+
+    /** No purge reaches the old place, so what a node read there could be erased events. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOldPlaceIsReadOnlyUntilItsMoveHasEnded(boolean hasEnded) {
+        play(s -> {
+            trimAll(s, 20);
+            Archiving.restart(s, members(s));
+            s.endChecks();
+            s.endsDown();
+            MemoryStore next = new MemoryStore();
+            next.objects().putAll(Archiving.objects(s));
+            next.objects().keySet().removeIf(name -> name.matches("shards/0/\\w{16}-1"));
+            ArchiveLocation place = ArchiveLocation.folder("/next");
+            s.world.otherArchives.put(place, next);
+            s.operator.order(new Change.SetArchive(place));
+            s.run(3 * SECOND);
+            if (hasEnded) {
+                s.operator.order(new Change.EndArchiveMove(place));
+                s.run(3 * SECOND);
+            }
+            assertEquals(hasEnded, s.ask(s.a, s.newRead(null)) instanceof Reply.Failure);
         });
     }
 
