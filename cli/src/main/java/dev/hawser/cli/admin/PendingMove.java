@@ -2,15 +2,19 @@ package dev.hawser.cli.admin;
 
 import dev.hawser.cli.cluster.Ports;
 import dev.hawser.client.ClientOptions;
+import dev.hawser.client.Profile;
 import dev.hawser.client.files.PrivateFiles;
 import dev.hawser.client.files.SettingsFile;
 import dev.hawser.directory.topology.NodeSpec;
 import dev.hawser.directory.topology.Topology;
 import dev.hawser.transport.Addresses;
+import dev.hawser.transport.Identity;
+import dev.hawser.transport.Trust;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -44,16 +48,21 @@ record PendingMove(int node, String from, String host, int port) {
 
     /** Without those that were given up. */
     static List<PendingMove> load(Path profile) throws IOException {
-        return Files.exists(file(profile))
-                ? new SettingsFile(file(profile), "list of moves", List.of("move")).all("move", PendingMove::parse)
-                        .stream().gather(Gatherers.mapConcurrent(PROBES_AT_ONCE,
-                                move -> Stream.of(move).filter(each -> !each.hasGoneBack())))
-                        .flatMap(kept -> kept).toList()
-                : List.of();
+        if (!Files.exists(file(profile))) {
+            return List.of();
+        }
+        Profile admin = Profile.load(profile);
+        Trust trust = new Trust(admin.cluster(), Set.of(Identity.Role.NODE), admin::roots);
+        return new SettingsFile(file(profile), "list of moves", List.of("move")).all("move", PendingMove::parse)
+                .stream()
+                .gather(Gatherers.mapConcurrent(PROBES_AT_ONCE,
+                        move -> Stream.of(move).filter(each -> !each.hasGoneBack(trust))))
+                .flatMap(kept -> kept).toList();
     }
 
-    private boolean hasGoneBack() {
-        return !ReplacedCluster.accepts(spec("").client()) && ReplacedCluster.accepts(from);
+    /** After a swap, another node answers at either address. */
+    private boolean hasGoneBack(Trust trust) {
+        return ReplacedCluster.nodeAt(spec("").client(), trust) != node && ReplacedCluster.nodeAt(from, trust) == node;
     }
 
     static void save(Path profile, List<PendingMove> moves) throws IOException {

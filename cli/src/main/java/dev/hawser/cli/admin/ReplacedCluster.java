@@ -66,7 +66,7 @@ final class ReplacedCluster {
     }
 
     /** Or 0. A node shows its certificate before it asks for the caller's. */
-    private static int nodeAt(String address, Trust trust) {
+    static int nodeAt(String address, Trust trust) {
         try {
             SSLContext tls = SSLContext.getInstance("TLSv1.3");
             tls.init(null, new TrustManager[]{trust}, null);
@@ -103,7 +103,7 @@ final class ReplacedCluster {
                 .toList().stream().flatMap(CompletableFuture::join).toList();
     }
 
-    static boolean accepts(String address) {
+    private static boolean accepts(String address) {
         try (Socket socket = new Socket()) {
             connect(socket, address);
             return true;

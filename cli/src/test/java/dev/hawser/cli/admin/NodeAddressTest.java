@@ -122,6 +122,11 @@ class NodeAddressTest {
             cluster.awaitSaying("3 of 3 nodes answer");
             cluster.ok("node address 3 --host 127.0.0.1");
             assertEquals(before.node(1).spec(), cluster.running(1).engine().directory().topology().node(1).spec());
+
+            PendingMove.save(cluster.profile, Stream.of(1, 2).map(node -> new PendingMove(node,
+                    before.node(node).spec().client(), "127.0.0.1",
+                    Addresses.parse(before.node(3 - node).spec().peer()).getPort())).toList());
+            assertEquals(List.of(), PendingMove.load(cluster.profile), "a swap");
         }
     }
 
