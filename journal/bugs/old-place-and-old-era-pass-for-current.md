@@ -37,4 +37,4 @@
 
   The proof also covers a move by an earlier release, and a wrong `--old-place-gone`. It does not cover an old place that is down at the move and returns after every node has stopped trying:
   by a second move, or below level 5 by a restart. The directory holds one old place, and only from level 5, so that would need a new record. `archive set` has warned in both.
-  `--without-archive` at such a place skips the checks for purges and erasures, as the operator's word that the disks need none.
+- **Beside it.** `--without-archive` at a place that the archive had left skipped even the purges, erasures and holds from before the move. Those are now heeded (`PutBackOrdersTest.aCopyOfAPlaceThatWasLeftInItsTurnIsRefusedToo`).

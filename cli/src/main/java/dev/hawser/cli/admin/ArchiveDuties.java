@@ -30,12 +30,14 @@ import org.jspecify.annotations.Nullable;
 /** What a recovery must learn from the archive and leave in it, and how much of that {@code --without-archive} waives. */
 final class ArchiveDuties {
     private static final int SEARCHES_AT_ONCE = 16;
+    private static final String NO_ANSWER = "the store does not answer, or the archive has left it";
 
     private final Supplier<Admin> admin;
     private final Supplier<ClusterStatus> status;
     private final Terminal terminal;
     private final boolean withoutArchive;
     private boolean storeIsSilent;
+    private boolean isReadable = true;
 
     /** The recovery may reconnect, and looks at the cluster again and again. */
     ArchiveDuties(Supplier<Admin> admin, Supplier<ClusterStatus> status, Terminal terminal, boolean withoutArchive) {
@@ -55,8 +57,16 @@ final class ArchiveDuties {
 
     /** What a store that answers shows is heeded, whatever the operator would do without it. */
     private boolean isSkipped() {
-        storeIsSilent = storeIsSilent || (withoutArchive && !archive().answers());
+        if (!storeIsSilent && withoutArchive && !archive().answers()) {
+            storeIsSilent = true;
+            isReadable = archive().canBeRead();
+        }
         return storeIsSilent;
+    }
+
+    /** A place that the archive has left is no answer, but its purges, erasures and holds are heeded. */
+    private boolean showsNothing() {
+        return isSkipped() && !isReadable;
     }
 
     private <T> T require(Function<RecoveryArchive, T> step) {
@@ -78,7 +88,7 @@ final class ArchiveDuties {
     }
 
     Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
-        return isSkipped() ? Map.of() : require(archive -> archive.purges(shards));
+        return showsNothing() ? Map.of() : require(archive -> archive.purges(shards));
     }
 
     Map<Integer, Long> ends(List<Integer> shards) {
@@ -107,7 +117,7 @@ final class ArchiveDuties {
         if (hasEarlierRelease()) {
             return "some nodes run an earlier release";
         }
-        return place() == null || isSkipped() ? "no archive is used" : null;
+        return place() == null || showsNothing() ? "no archive is used" : null;
     }
 
     /** A place that the archive has left may look whole, and would pass every check that follows. */
@@ -115,7 +125,8 @@ final class ArchiveDuties {
         LastArchiveFile file = admin.get().secrets().lastArchive(admin.get().cluster());
         ArchiveLocation last = file.load();
         ArchiveLocation known = place();
-        if (last == null || last.isSamePlaceAs(known) || later.places().stream().anyMatch(last::isSamePlaceAs)) {
+        if (last == null || last.isSamePlaceAs(known)
+                || (!isSkipped() && later.places().stream().anyMatch(last::isSamePlaceAs))) {
             return;
         }
         String lacks = "the archive was last set to " + last + ", and the nodes' directory "
@@ -144,9 +155,10 @@ final class ArchiveDuties {
         LaterOrders later = laterOrders();
         if (!later.damage().isEmpty() && !withoutArchive) {
             throw storeIsDown(later.damage());
-        } else if (unread != null || !later.damage().isEmpty()) {
+        } else if (unread != null || storeIsSilent || !later.damage().isEmpty()) {
             terminal.note("hawser: holds and revocations from after the copies may be lost, since "
-                    + Objects.requireNonNullElse(unread, later.damage()) + ". Repeat them first.");
+                    + Objects.requireNonNullElse(unread, storeIsSilent ? NO_ANSWER : later.damage())
+                    + ". Repeat them first.");
         }
         return KeptProtections.handOver(admin.get(), status.get(), later.protections(), terminal);
     }
@@ -154,7 +166,7 @@ final class ArchiveDuties {
     /** By shard, for each plan. Only an earlier release is judged by the archive's {@link #ends}. */
     Map<Integer, KeptErasures> erasures(List<RecoveryPlan> plans, Map<Integer, Long> ends) {
         if (isSkipped() && place() != null && plans.stream().anyMatch(plan -> plan.shard() != Shards.DIRECTORY)) {
-            mayLoseErasures("the store does not answer");
+            mayLoseErasures(NO_ANSWER);
         }
         Queue<String> doubts = new ConcurrentLinkedQueue<>();
         Map<Integer, KeptErasures> found = plans.stream()
@@ -174,7 +186,7 @@ final class ArchiveDuties {
 
     private KeptErasures erasures(RecoveryPlan plan, long archivedEnd, Consumer<String> doubts) {
         KeptErasures none = new KeptErasures(plan, List.of());
-        if (plan.shard() == Shards.DIRECTORY || place() == null || storeIsSilent) {
+        if (plan.shard() == Shards.DIRECTORY || place() == null || !isReadable) {
             return none;
         } else if (!hasEarlierRelease()) {
             try {

@@ -83,9 +83,18 @@ final class RecoveryArchive {
 
     /** Whether the store answers promptly. One that only refuses writes can still show what a recovery must not do. */
     boolean answers() {
+        return answers(RecoveryArchiveOperations.ENDS);
+    }
+
+    /** The same, even if the cluster has gone on elsewhere. */
+    boolean canBeRead() {
+        return answers(RecoveryArchiveOperations.PURGES);
+    }
+
+    private boolean answers(String operation) {
         byte[] none = new WireWriter().list(List.<Integer>of(), Shards::write).toBytes();
         return !Admin.await(Answers.of(nodes,
-                node -> client.withTimeout(PROMPTLY).callAsync(node, RecoveryArchiveOperations.ENDS, none))).given()
+                node -> client.withTimeout(PROMPTLY).callAsync(node, operation, none))).given()
                 .isEmpty();
     }
 

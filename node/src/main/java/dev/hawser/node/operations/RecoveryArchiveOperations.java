@@ -64,16 +64,18 @@ public final class RecoveryArchiveOperations {
                 (_, call) -> archive.withCatalog(catalog -> put(catalog, items(call, RecoveryRecord::read))));
         // With a body, it applies none, and says what they hold.
         operations.registerForAuthority(ORDERS,
-                (_, call) -> archive.withCatalog(call.body().length == 0 ? archive::takeOrders : archive::laterOrders));
+                (_, call) -> call.body().length == 0
+                        ? archive.withCatalog(archive::takeOrders)
+                        : archive.evenIfLeft(archive::laterOrders));
         operations.registerForAuthority(PURGES, (_, call) -> archive
-                .withCatalog(catalog -> archive.purges(archive.gate(catalog), items(call, Shards::read))));
+                .evenIfLeft(catalog -> archive.purges(archive.gate(catalog), items(call, Shards::read))));
         operations.registerForAuthority(ERASURES, (_, call) -> archive
-                .withCatalog(catalog -> archive.erasures(archive.gate(catalog), new WireReader(call.body()))));
+                .evenIfLeft(catalog -> archive.erasures(archive.gate(catalog), new WireReader(call.body()))));
         operations.registerForAuthority(SERVED, (_, call) -> result(() -> {
             LogCopy copy = WireReader.whole(call.body(), LogCopy::read);
             return new WireWriter().number(archive.held(copy).served(copy)).toBytes();
         }));
-        operations.registerForAuthority(UNKEPT, (_, call) -> archive.withCatalog(
+        operations.registerForAuthority(UNKEPT, (_, call) -> archive.evenIfLeft(
                 catalog -> archive.unkept(archive.gate(catalog), WireReader.whole(call.body(), LogCopy::read))));
         operations.registerForAuthority(ENDS,
                 (_, call) -> archive
@@ -169,11 +171,19 @@ public final class RecoveryArchiveOperations {
     }
 
     private Reply withCatalog(Function<Catalog, byte[]> work) {
+        return evenIfLeft(catalog -> {
+            gate(catalog).requireCurrent();
+            return work.apply(catalog);
+        });
+    }
+
+    /** For what a recovery must keep or respect. A place that the archive has left may lack some, but what it has still holds. */
+    private Reply evenIfLeft(Function<Catalog, byte[]> work) {
         return result(() -> {
             Catalog catalog = new Catalog(engine.histories().objects(Shards.DIRECTORY).store(),
                     engine.directory().eras().term());
             catalog.requireListed();
-            gate(catalog).requireCurrent();
+            gate(catalog).requireSameStart();
             return work.apply(catalog);
         });
     }
