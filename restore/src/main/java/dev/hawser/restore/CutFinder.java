@@ -5,6 +5,7 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.LastPurge;
+import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.shard.ArchiveAudit;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
@@ -62,6 +63,11 @@ public final class CutFinder {
     /** Throws {@link ForkException} if the shard has two histories, and the choice does not say which. */
     public Cut find(int shard) {
         return new Search(certificates(shard)).run();
+    }
+
+    /** {@code eras} are all that the store has. */
+    public ErasuresPastCut erasuresPast(Cut cut, List<Catalog> eras) {
+        return ErasuresPastCut.of(cut, certificates(cut.shard()), archived, eras);
     }
 
     /** Whether a cut's history has this very entry. */
@@ -166,8 +172,7 @@ public final class CutFinder {
             if (problem == null && listing.count() == 0 && choice.live() == null) {
                 problem = certificates.uncertified(certified == null ? Base.Totals.NONE : certified.base().totals());
             }
-            boolean isEmptied = problem != null && end.index() == 0
-                    && Fetch.patiently(certificates.purges()::mayHaveReached) > 0;
+            boolean isEmptied = problem != null && end.index() == 0 && mayBePurged();
             if (isEmptied) {
                 problem += "; no cut before its last purge can be restored, so a cut here keeps nothing of the shard";
             }
@@ -177,6 +182,13 @@ public final class CutFinder {
             }
             return new Cut(shard, end, certified, problem, signersRetired, List.copyOf(forks), hasNamesake, listing,
                     isEmptied);
+        }
+
+        /** A later era's purge rewrites this one's volumes too. */
+        private boolean mayBePurged() {
+            return Fetch.patiently(() -> certificates.purges().mayHaveReached() > 0
+                    || (PurgeMarks.hasAny(certificates.objects) && Catalog.all(archived.catalog().store()).stream()
+                            .anyMatch(era -> era.era() > archived.catalog().era())));
         }
 
         /** Null for one that a running cluster has added since the directory was read. */

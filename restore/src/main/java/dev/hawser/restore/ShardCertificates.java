@@ -11,11 +11,12 @@ import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.archive.volume.ChainPage;
+import dev.hawser.archive.volume.Volume;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.topology.AuthorityKey;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
-import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
@@ -25,18 +26,20 @@ import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.wire.MalformedException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's certificates and bases, and checks them against an archived directory. */
 final class ShardCertificates {
     final int shard;
     final ShardObjects objects;
+    final StoreGate gate;
     private final ArchivedDirectory archived;
     private final Directory directory;
     private final Proofs proofs;
     private final Retirements known;
-    private final StoreGate gate;
 
     ShardCertificates(int shard, ArchivedDirectory archived, Proofs proofs, Retirements known) {
         this.shard = shard;
@@ -85,6 +88,12 @@ final class ShardCertificates {
                 && certificate.seals().stream().allMatch(seal -> seal.signer().rank() >= known.keyFloor(seal.node()));
     }
 
+    /** Whether the archived directory has every retirement of this shard's keys that the operator's files show. */
+    boolean knowsNoMoreRetirements() {
+        return known.authorityFloor() <= directory.authorityFloor() && directory.topology().placement(shard).hosts()
+                .stream().allMatch(node -> known.keyFloor(node) <= directory.keyFloor(node));
+    }
+
     Base base(ArchiveCertificate certificate) {
         Base base = Fetch.patiently(() -> objects.base(certificate.statement().base()));
         if (base.shard() != shard || !base.end().equals(certificate.statement().end())
@@ -107,19 +116,35 @@ final class ShardCertificates {
      */
     @Nullable
     String uncertified(Base.Totals kept) {
-        long era = archived.catalog().era();
-        return Fetch.patiently(() -> objects.bases().map(this::unproven).filter(Objects::nonNull)
-                .filter(base -> base.end().term() >= era
-                        && EraChoice.number(base.end().term()) == EraChoice.number(era)
-                        && (base.totals().events() > kept.events() || base.totals().volumes() > kept.volumes() + 1))
-                .findFirst()).map(base -> "it has volumes through entry " + base.end().index()
-                        + " or later, and no certificate of any")
+        return Fetch.patiently(() -> Stream.concat(
+                objects.bases().map(digest -> unproven(() -> objects.base(digest))).filter(Objects::nonNull)
+                        .filter(base -> base.totals().events() > kept.events()
+                                || base.totals().volumes() > kept.volumes() + 1)
+                        .map(Base::end),
+                eventsInChains()).filter(this::isOfThisEra).findFirst())
+                .map(end -> "it has volumes through entry " + end.index() + " or later, and no certificate of any")
                 .orElse(null);
     }
 
-    private @Nullable Base unproven(Hash digest) {
+    private boolean isOfThisEra(LogPosition entry) {
+        long era = archived.catalog().era();
+        return entry.term() >= era && EraChoice.number(entry.term()) == EraChoice.number(era);
+    }
+
+    /** The last of each volume. The store may have lost the bases too. */
+    private Stream<LogPosition> eventsInChains() {
+        return objects.store().stream(objects.folder(), "").map(ObjectStore.Item::name)
+                .filter(name -> name.endsWith("-0")).flatMap(name -> Stream.ofNullable(objects.parse(name)))
+                .flatMap(chain -> Objects
+                        .requireNonNullElse(unproven(() -> ChainPage.links(directory.cluster(),
+                                objects.read(chain, 0, 2 * Volume.MAX_BYTES))), List.<ChainPage.Link>of())
+                        .reversed().stream().filter(link -> link.body() == null).limit(1))
+                .map(ChainPage.Link::position);
+    }
+
+    private static <T> @Nullable T unproven(Supplier<T> read) {
         try {
-            return Fetch.unlessDamaged(() -> Fetch.patiently(() -> objects.base(digest)), _ -> {});
+            return Fetch.unlessDamaged(() -> Fetch.patiently(read), _ -> {});
         } catch (MalformedException madeUp) {
             return null;
         }

@@ -5,10 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Retirements;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.StoreGate;
+import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.store.StoreException;
 import dev.hawser.peer.gate.Proofs;
+import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.ids.LogPosition;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +57,16 @@ class LaterErasTest {
         old.retireAuthority();
         old.elect(stolen);
         assertDoesNotThrow(this::requireCurrent);
+    }
+
+    @Test
+    void itsPurgeCountsForACutOfTheEraBefore() {
+        Base first = old.archive(0, null, 2).getFirst();
+        PurgeMarks.pointAt(new ShardObjects(old.memory, old.cluster, 0),
+                old.archive(restore(HistoryChoice.NONE), 0).getLast());
+        old.memory.objects().remove(old.volumeOf(first));
+        HistoryChoice older = new HistoryChoice(0, List.of(), null);
+        assertTrue(new CutFinder(directory(older), Retirements.NONE, older, true, _ -> {}).find(0).isEmptied());
     }
 
     @Test

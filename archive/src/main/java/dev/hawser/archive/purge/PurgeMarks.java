@@ -33,6 +33,10 @@ public final class PurgeMarks {
                         Hash.parse(name.group(2))));
     }
 
+    public static boolean hasAny(ShardObjects objects) {
+        return begun(objects).findAny().isPresent();
+    }
+
     /** The furthest that another purge has marked meanwhile, or 0. Below level 5 nothing else tells of one. */
     static long addedSince(ShardObjects objects, Inventory listed) {
         return begun(objects).filter(mark -> !listed.has(name(objects, mark))).mapToLong(Mark::through).findFirst()

@@ -9,6 +9,7 @@ import dev.hawser.archive.volume.Volume;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.RulingEntry;
 import java.util.ArrayList;
@@ -63,6 +64,11 @@ public final class UnkeptErasures {
 
     /** In words, or empty if there are none. */
     public String find() {
+        return find(later.after(chosen).removals());
+    }
+
+    /** The same, where no more than these are kept. */
+    public String find(List<KeptRemoval> kept) {
         List<String> names = objects.store().stream(objects.folder(), "").map(ObjectStore.Item::name)
                 .filter(name -> name.endsWith("-0") || objects.parseBase(name) != null).toList();
         later.each(names.stream().flatMap(name -> Stream.ofNullable(objects.parseBase(name))), this::link).stream()
@@ -72,7 +78,7 @@ public final class UnkeptErasures {
         Set<Long> described = bases.values().stream().map(Link::attempt).collect(Collectors.toSet());
         later.each(names.stream().flatMap(name -> Stream.ofNullable(objects.parse(name)))
                 .filter(chain -> !described.contains(chain.attempt())), this::erasuresIn).forEach(found::addAll);
-        later.after(chosen).removals().forEach(each -> found.remove(each.removal()));
+        kept.forEach(each -> found.remove(each.removal()));
         List<Removal> lacked = found.stream().filter(erasure -> !copy.hides(erasure)).toList();
         if (lacked.isEmpty()) {
             return unreadable.isEmpty() ? "" : "the removals of " + unreadable.getFirst() + " cannot be read";

@@ -12,6 +12,7 @@ import dev.hawser.protocol.log.Coverage;
 import dev.hawser.protocol.log.Remains;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.log.RulingEntry;
+import dev.hawser.protocol.log.UnsequencedAppend;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedSet;
@@ -21,13 +22,16 @@ import java.util.TreeSet;
 public record ArchivedRemovals(Base base, PageReader heads) implements Coverage {
     @Override
     public Remains leaves(Id128 tenantId, String stream, long index) {
-        return Coverage
-                .of(base.rulings(),
-                        key -> {
-                            StreamHead head = StreamHead.newest(heads, base, key);
-                            return head != null && head.isErased();
-                        })
-                .leaves(tenantId, stream, index);
+        return Coverage.of(base.rulings(), this::isErased).leaves(tenantId, stream, index);
+    }
+
+    public boolean isErased(Removal erasure) {
+        return isErased(UnsequencedAppend.streamKey(erasure.tenantId(), erasure.name()));
+    }
+
+    private boolean isErased(Id128 streamKey) {
+        StreamHead head = StreamHead.newest(heads, base, streamKey);
+        return head != null && head.isErased();
     }
 
     /** The indexes of the entries after this one that erase a stream, in their order. It reads every table of heads that is newer. */

@@ -26,6 +26,7 @@ import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.ErasuresPastCut;
 import dev.hawser.restore.HistoryChoice;
 import dev.hawser.restore.Restored;
 import java.io.IOException;
@@ -105,18 +106,21 @@ public final class ClusterRestore extends HawserCommand {
             CutReport report = CutReport.of(found, List.of());
             report.lines().stream().skip(1).forEach(this::say);
             requireRestorable(found);
+            List<ErasuresPastCut> erasures = Survey.erasuresPast(found, admin.retirements(), choice);
 
             // Reading the archive can take hours, in which the old machines may have come back.
             requireRightKind(archived, location, store, holder);
             terminal().progress("signing the new era");
             Restored restored = target.write(() -> restorer.restore(target.folder(), machines,
-                    machine -> target.settingsOf(machine, machines.size()), found.cuts(), location, Admin.actor()));
+                    machine -> target.settingsOf(machine, machines.size()), found.cuts(), erasures, location,
+                    Admin.actor()));
             for (NodeSpec node : restored.directory().topology().active()) {
                 stores.giveCredentials(new Bundle(ClusterFounder.bundleFolder(target.folder(), node.id())));
             }
             if (target.isLocal()) {
                 target.start(terminal()::progress);
             }
+            erasures.forEach(this::report);
             report(report, restored.directory(), location);
         }
     }
@@ -192,6 +196,15 @@ public final class ClusterRestore extends HawserCommand {
                     + " not stolen, or proofs kept elsewhere agree with these cuts, pass --accept-retired-keys");
         }
         found.damage().forEach(each -> terminal().note("hawser: cut short: " + Terminal.printable(each)));
+    }
+
+    private void report(ErasuresPastCut past) {
+        KeptErasures.report(past.shard(), past.kept(), terminal());
+        if (!past.unkept().isEmpty()) {
+            terminal()
+                    .note("hawser: in " + Names.shards(List.of(past.shard())) + " " + Terminal.printable(past.unkept())
+                            + ". Repeat those that were yours, before you give clients the new authority.");
+        }
     }
 
     private void report(CutReport report, Directory directory, ArchiveLocation location) {

@@ -56,6 +56,10 @@ record KeptErasures(RecoveryPlan plan, List<KeptRemoval> erasures) {
     }
 
     void report(Terminal terminal) {
+        report(plan.shard(), erasures, terminal);
+    }
+
+    static void report(int shard, List<KeptRemoval> erasures, Terminal terminal) {
         int streams = (int) erasures.stream().filter(KeptRemoval::isErasure).count();
         List<String> kept = new ArrayList<>();
         if (streams > 0) {
@@ -66,7 +70,7 @@ record KeptErasures(RecoveryPlan plan, List<KeptRemoval> erasures) {
         }
         if (!kept.isEmpty()) {
             terminal.note("Kept from the archive: " + String.join(" and ", kept) + " in "
-                    + Names.shards(List.of(plan.shard())) + ".");
+                    + Names.shards(List.of(shard)) + ".");
         }
     }
 

@@ -2,6 +2,8 @@ package dev.hawser.cli.archive;
 
 import dev.hawser.admin.Names;
 import dev.hawser.api.Retirements;
+import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.store.ObjectStore;
 import dev.hawser.cli.proofs.ProofFiles;
 import dev.hawser.cli.support.CliException;
@@ -16,6 +18,7 @@ import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
 import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.ErasuresPastCut;
 import dev.hawser.restore.ForkException;
 import dev.hawser.restore.HistoryChoice;
 import java.io.IOException;
@@ -140,16 +143,15 @@ public final class Survey {
             progress.run();
         });
         SortedMap<Integer, ForkException> forks = new ConcurrentSkipListMap<>();
-        Parallel.forEach(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, MOST_AT_ONCE),
-                shards, shard -> {
-                    try {
-                        cuts[shard] = finder.find(shard);
-                    } catch (ForkException fork) {
-                        forks.put(shard, fork);
-                    }
-                    done.incrementAndGet();
-                    progress.run();
-                });
+        Parallel.forEach(atOnce(), shards, shard -> {
+            try {
+                cuts[shard] = finder.find(shard);
+            } catch (ForkException fork) {
+                forks.put(shard, fork);
+            }
+            done.incrementAndGet();
+            progress.run();
+        });
         if (!forks.isEmpty()) {
             forks.values().stream().skip(1).forEach(fork -> terminal.note("hawser: " + fork.fork()));
             throw forks.firstEntry().getValue();
@@ -163,6 +165,20 @@ public final class Survey {
                 .filter(cut -> cut.damage() != null).map(cut -> "shard " + cut.shard() + ": " + cut.damage())).toList(),
                 lacking, Stream.concat(Stream.of(Shards.DIRECTORY).filter(_ -> archived.signersRetired(known)),
                         found.stream().filter(Cut::signersRetired).map(Cut::shard)).toList());
+    }
+
+    /** By shard. */
+    public static List<ErasuresPastCut> erasuresPast(Found found, Retirements known, HistoryChoice choice)
+            throws IOException, InterruptedException {
+        CutFinder finder = new CutFinder(found.archived, known, choice, false, _ -> {});
+        List<Catalog> eras = Fetch.patiently(() -> Catalog.all(found.archived.catalog().store()));
+        SortedMap<Integer, ErasuresPastCut> past = new ConcurrentSkipListMap<>();
+        Parallel.forEach(atOnce(), found.cuts, cut -> past.put(cut.shard(), finder.erasuresPast(cut, eras)));
+        return List.copyOf(past.values());
+    }
+
+    private static int atOnce() {
+        return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, 1, MOST_AT_ONCE);
     }
 
     private static List<String> lacking(ProofFiles.Proved proof, Directory directory, CutFinder finder, Cut[] cuts) {

@@ -151,6 +151,37 @@ class PutBackOrdersTest {
         }
     }
 
+    @Test
+    void andARestoreKeepsThoseThatFollowItsCut() throws Exception {
+        Path vault = dir.resolve("vault");
+        try (var cluster = new OperatedCluster(dir.resolve("old"), 1, 1, Map.of())) {
+            cluster.ok("archive set " + vault);
+            cluster.ok("tenant create acme");
+            append(cluster, "user");
+            append(cluster, "kept");
+            Vaults.flush(cluster);
+            List<Path> sound = Vaults.files(vault);
+            append(cluster, "unlucky");
+            Vaults.flush(cluster);
+            Path bodies = Vaults.files(vault).stream()
+                    .filter(file -> !sound.contains(file) && file.toString().matches(".*/shards/0/\\w+-1")).findFirst()
+                    .orElseThrow();
+            cluster.ok("stream erase acme user --yes");
+            cluster.stop(1);
+            Files.delete(bodies);
+            assertTrue(cluster.ok(Vaults.restore(vault, dir.resolve("bundles"), 1) + " --cut-at-damage").err()
+                    .contains("Kept from the archive: 1 erasure in shard 0."));
+            // That era has archived nothing, and the keys that signed the erasure are retired in it.
+            Path copy = dir.resolve("copy");
+            Vaults.copy(vault, copy);
+            assertTrue(cluster.ok(Vaults.restore(copy, dir.resolve("again"), 1)).err().contains("stream user of acme"));
+        }
+        try (var restored = Vaults.restored(dir.resolve("bundles"), 2)) {
+            restored.ok("read acme kept");
+            restored.refused("read acme user", "erased");
+        }
+    }
+
     /** A node needs about fifteen calls to the store for each purged shard, and the command waits only so long for a reply. */
     @Test
     void aNodeIsAskedForNoMoreSearchesThanItMakesAtOnce() throws Exception {
@@ -297,7 +328,11 @@ class PutBackOrdersTest {
         Path next = dir.resolve("next");
         Path last = dir.resolve("last");
         try (var cluster = Vaults.archiving(dir, 1, Map.of())) {
+            cluster.ok("tenant create acme");
+            append(cluster, "user");
             Executable putBack = copy(cluster);
+            cluster.ok("stream erase acme user --yes");
+            cluster.ok("hold add acme");
             Vaults.copy(vault, next);
             moveAndAwaitFarewell(cluster, vault, next);
             Vaults.flush(cluster);
@@ -306,6 +341,10 @@ class PutBackOrdersTest {
             assertDoesNotThrow(putBack);
             Vaults.copy(next, vault);
             cluster.refused(PUT_BACK, "has moved to " + last);
+
+            assertTrue(cluster.ok(PUT_BACK + " --without-archive").err().contains("Repeat `hawser archive set`"));
+            assertEquals(1, cluster.running(1).engine().directory().rules().of("acme").holds().size());
+            cluster.refused("read acme user", "erased");
         }
     }
 

@@ -23,6 +23,7 @@ import dev.hawser.protocol.crypto.SigningKey;
 import dev.hawser.restore.ArchivedDirectory;
 import dev.hawser.restore.Cut;
 import dev.hawser.restore.EraFounder;
+import dev.hawser.restore.ErasuresPastCut;
 import dev.hawser.restore.RestoreException;
 import dev.hawser.restore.Restored;
 import dev.hawser.transport.Der;
@@ -79,7 +80,7 @@ public final class ClusterRestorer {
      * @param settings a node's own configuration lines, given its place in {@code machines}
      */
     public Restored restore(Path out, List<NodeSpec> machines, Function<NodeSpec, Map<String, String>> settings,
-            List<Cut> cuts, ArchiveLocation location, String actor) throws IOException {
+            List<Cut> cuts, List<ErasuresPastCut> erasures, ArchiveLocation location, String actor) throws IOException {
         int first = founder.firstNodeId();
         List<NodeSpec> nodes = IntStream.range(0, machines.size()).mapToObj(at -> machines.get(at).withId(first + at))
                 .toList();
@@ -109,6 +110,11 @@ public final class ClusterRestorer {
             Bundle bundle = Bundle.create(ClusterFounder.bundleFolder(out, node.id()), cluster, genesis,
                     directory.topology(), directory.position(), keys.get(at), node, settings.apply(machines.get(at)));
             PrivateFiles.replace(bundle.seed(), restored.seed(node.id()).encode());
+            for (ErasuresPastCut past : erasures) {
+                if (!past.kept().isEmpty() && directory.hosts(past.shard(), node.id())) {
+                    new KeptRemovalsFile(past.shard(), past.kept()).saveIn(bundle.folder());
+                }
+            }
         }
         List<Authority> inForce = List.of(authority);
         TrustFolder.write(out, cluster, directory.topology(), directory.version(), inForce);

@@ -100,7 +100,7 @@ public final class AdminOperations {
         new WipeOperations(node.engine(), node.config().data()).register(operations);
         RecoveryArchiveOperations.register(node.engine(), operations);
         ArchiveMoveOperations.register(node.engine(), operations);
-        RecoveryOperations.register(node.engine(), node.config().data(), operations);
+        RecoveryOperations.register(node.engine(), node.config().data(), node.config().bundle().folder(), operations);
         operations.registerForAdmins(AdminClient.STATUS,
                 (credential, _) -> new Reply.Result(admin.status(credential.admin()).encode()), MONITOR);
         operations.registerForAdmins(AdminClient.DIRECTORY, (_, _) -> result(admin.view()::write), MONITOR,

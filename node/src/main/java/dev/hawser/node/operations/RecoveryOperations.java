@@ -41,11 +41,12 @@ public final class RecoveryOperations {
         required = new RequiredOrders(engine, data);
     }
 
-    static void register(Engine engine, Path data, Operations operations) throws IOException {
+    static void register(Engine engine, Path data, Path bundle, Operations operations) throws IOException {
         RecoveryOperations node = new RecoveryOperations(engine, data);
         node.required.resume();
         KeptErasureFiles erasures = new KeptErasureFiles(engine, data);
-        erasures.resume();
+        erasures.resume(data);
+        erasures.resume(bundle);
         operations.registerForAuthority(KEEP_ERASURES, (_, call) -> {
             erasures.require(call.body());
             return node.step((_, _) -> {});

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.ErrorCode;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.directory.records.Change;
@@ -410,11 +411,14 @@ class PutBackTest {
         });
     }
 
-    @Test
-    void aRestoreNoticesVolumesWhoseCertificatesAreAllMissing() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreNoticesVolumesWhoseCertificatesAreAllMissing(boolean basesToo) {
         Archiving.playArchived((s, archivist) -> {
             Archiving.archive(s, archivist, 5);
-            s.world.archive.hide(name -> name.contains("/certificates/0/"));
+            ShardObjects objects = new ShardObjects(s.world.archive, s.world.cluster(), 0);
+            s.world.archive
+                    .hide(name -> name.contains("/certificates/0/") || (basesToo && objects.parseBase(name) != null));
             String damage = String.valueOf(AbandonedArchiveTest.cut(s).damage());
             assertTrue(damage.contains("no certificate"), damage);
         });
