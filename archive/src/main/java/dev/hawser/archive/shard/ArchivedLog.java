@@ -258,6 +258,16 @@ public final class ArchivedLog {
         return index;
     }
 
+    /** Fetches what {@link #findEvent} needs to tell that an id is new to the stream. */
+    public void fetchFilters(Id128 stream, StreamHead head, long through) {
+        if (head.firstIndex() <= through) {
+            byte[] from = Keys.event(stream, Id128.ZERO);
+            byte[] to = Keys.event(stream, new Id128(-1, -1));
+            tables.between(head.firstIndex(), Math.min(head.index(), through))
+                    .forEach(table -> Tables.fetchFilters(tables.pages(), new Tables.Range(table, from, to)));
+        }
+    }
+
     /** A stub gives an id's version by its place in the entry, which only the index proves. A stream may have several sections there. */
     private void requirePlace(EntryView entry, Id128 stream, Id128 event, int place) {
         int before = 0;

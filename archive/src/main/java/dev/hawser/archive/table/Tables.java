@@ -105,6 +105,26 @@ public final class Tables {
         return found;
     }
 
+    /** Gets to hand the pages above a range's leaves. They have the filters, which show nearly every absent key to be so. */
+    public static void fetchFilters(PageReader pages, Range range) {
+        fetchFilters(pages, range, List.of(range.table.root()), range.table.height());
+    }
+
+    private static void fetchFilters(PageReader pages, Range range, List<PageRef> siblings, int height) {
+        List<PageRef> missing = siblings.stream().filter(page -> pages.atHand(page, TablePage.KIND, true) == null)
+                .toList();
+        Iterator<byte[]> read = pages.bytes(missing).iterator();
+        for (PageRef page : missing) {
+            byte[] bytes = read.next();
+            pages.shelf().put().accept(page, bytes);
+            var _ = pages.remember(page, bytes, TablePage.KIND);
+        }
+        if (height > 1) {
+            siblings.forEach(page -> fetchFilters(pages, range, pages.decoded(page, TablePage.KIND)
+                    .between(range.from, range.to).stream().map(Row::page).toList(), height - 1));
+        }
+    }
+
     /** The values of a key in those of the tables that have it, in their order. */
     public static List<byte[]> get(PageReader pages, List<Table> tables, byte[] key) {
         List<Probe> probes = new ArrayList<>(tables.size());

@@ -8,6 +8,7 @@ import dev.hawser.archive.pages.PageCache;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.PageWriter;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.pages.Shelf;
 import dev.hawser.archive.store.MemoryStore;
 import dev.hawser.protocol.archive.LongMerge;
 import dev.hawser.protocol.archive.ObjectId;
@@ -16,8 +17,11 @@ import dev.hawser.protocol.archive.Table;
 import dev.hawser.protocol.crypto.Hash;
 import dev.hawser.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -77,5 +81,25 @@ class TableUpdateTest {
             add((int) rows);
         }
         assertTrue(tables.size() <= 2 * KIND.width(), () -> "rows: " + tables.stream().map(Table::rows).toList());
+    }
+
+    @Test
+    void withItsFiltersFetchedADeepTableNeedsTheStoreForFewAbsentKeys() {
+        add(200_000);
+        Table table = tables.getFirst();
+        assertTrue(table.height() > 1, "height " + table.height());
+        Map<PageRef, byte[]> shelved = new HashMap<>();
+        Shelf shelf = new Shelf(shelved::get, shelved::put);
+        Tables.fetchFilters(new PageReader(0, objects, new PageCache(64 << 20), shelf),
+                new Tables.Range(table, new byte[0], new WireWriter().i64(-1).toBytes()));
+
+        AtomicInteger fetches = new AtomicInteger();
+        PageReader cold = new PageReader(0, (object, offset, length) -> {
+            fetches.incrementAndGet();
+            return objects.read(object, offset, length);
+        }, new PageCache(64 << 20), shelf);
+        random.longs(500).forEach(key -> assertEquals(List.of(),
+                Tables.get(cold, List.of(table), new WireWriter().i64(key).toBytes())));
+        assertTrue(fetches.get() < 10, fetches + " fetches");
     }
 }

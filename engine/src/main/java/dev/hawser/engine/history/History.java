@@ -308,6 +308,16 @@ public final class History implements StoreReads {
         return stored == null || head == null ? index : findArchived(stored, streamKey, head, eventKey, id);
     }
 
+    /** Fetches the filters of a stream's archived ids, so that nearly any new id can be told without the store. Returns whether it has any. */
+    public boolean fetchFilters(int shard, Id128 streamKey) {
+        StoredBase stored = trims.base(shard);
+        StreamHead head = stored == null ? null : archivedHead(stored, streamKey);
+        if (stored != null && head != null) {
+            log(stored).fetchFilters(streamKey, head, stored.trimmed().index());
+        }
+        return head != null;
+    }
+
     /** The stream's version, or perhaps 0 if it has gained no entry after this index. */
     public long versionAfter(int shard, Id128 streamKey, long index) {
         long version = (readsDisk

@@ -24,11 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SaveFilters {
     private static final int MOST_POSITIONS = 1024;
-    /** A page of filters stands for more than this, and is fetched with its neighbours. */
-    private static final int SAVES_PER_PROBE = 1000;
-    private static final int MOST_PROBES = 64;
     private static final long LOOK_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** After a failure. And in any case, since a purge drops what has been fetched. */
+    /** After a failure. And in any case, since pages drive each other out of the caches, and a purge empties them. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final HostedShard shard;
@@ -94,18 +91,8 @@ final class SaveFilters {
             return;
         }
         loop.platform.offload(next.getValue(), () -> {
-            var _ = set.histories.read(next.getValue(), history -> probe(history, next.getKey()))
+            var _ = set.histories.read(next.getValue(), history -> history.fetchFilters(shard.id, next.getKey()))
                     .whenComplete((_, failure) -> loop.post(() -> lookIn(failure == null ? 0 : RETRY_NANOS)));
         });
-    }
-
-    /** Seeks made-up ids, whose keys are spread evenly from the least to the greatest. Returns how many. */
-    private int probe(History history, Id128 position) {
-        int steps = Math.clamp(history.head(shard.id, position).version() / SAVES_PER_PROBE, 1, MOST_PROBES);
-        for (int step = 0; step <= steps; step++) {
-            var _ = history.findEvent(shard.id, position, new Id128(step * Long.divideUnsigned(-1, steps), 0),
-                    new byte[0]);
-        }
-        return steps + 1;
     }
 }
