@@ -30,3 +30,9 @@ cover the rest. `page-counts-only-its-reply` is planted.
 outlasts eight failure timeouts is refused, and its next try goes on from there. A feed whose search of its streams reads 16 MiB reads the tenant's entries instead.
 
 **What failed.** A first test, that a retry reads its entry only once, passed without the fix: the quadratic part was hashing, not reading.
+
+**Receipts** still read their entries outside any turn, up to 90 at once for a tenant. That was measured and left. One node on three cores gave 80 callers 6,733 receipts from entries of 1 MB in 25 s.
+No call of a neighbour failed: its slowest read took 0.12 s, append 0.13 s, and receipt 0.59 s.
+
+**Open.** A batch of repeats is compared from its first append at each try (`TurnsTest.aBatchOfRepeatsGoesOnFromWhereItsLastTryCame`, expected to fail). A plain retry reads about its own size.
+Only a batch whose events were first stored in many other large appends reads much.

@@ -6,4 +6,4 @@
 - **Fix.** A leader that knows of an outage heeds no member's room.
 - **Test.** `ArchivePaceTest.membersThatFillWhileTheStoreTakesNoWritesSlowNothing`.
 - **Cost.** Those members fill, as in any outage.
-- **Left.** Beside a store that works, the pace is still one for all of a leader's shards, until the members' trims have caught up.
+- **Left.** Beside a store that works, the pace is still one for all of a leader's shards, until the members' trims have caught up (`theirLeadersShardOnOtherDisksIsNotSlowed`, expected to fail).

@@ -16,5 +16,6 @@
   reports [an upper bound](j35-lag-gauge-only-samples.md), which is the same whatever the save names.
 - **Tests.** `PositionLagsTest.whatIsFoundInAShardThatAnotherMemberLacksIsTheSameForAnyFilter`, which replaces the expected failure, and `aNameIsSoughtOnlyWhereAllWhoEverKeptThePositionHaveBeen`. Planted as `lag-probes-other-tenants`.
 - **What we had guessed wrongly.** That the rule would blind the gauge, so that both could be had only with signed saves. Saying "at most" needs no name.
-- **Left.** A node that once held both shards, and forged a save then, can learn later that its guess has come true.
+- **Left.** A node that once held both shards, and forged a save then, can learn later that its guess has come true (`norForASaveFromBeforeAMemberLeftBothShards`, expected to fail).
+  Asking former members to hold the shard still would end it, and leave only bounds in any cluster that has ever replaced a node. A fix needs to know which members the shard had when the save was committed.
 - **Cost.** A position of all tenants shows only its own tenant's lag until it has been saved at level 5, with a key for all tenants.

@@ -7,12 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.api.Event;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.peer.message.Message;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Machine;
+import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -129,8 +133,34 @@ class ArchivePaceTest {
         });
     }
 
+    @Test
+    void theirLeadersShardOnOtherDisksIsNotSlowed() {
+        playWithSlowTrims(Shape.plain(6, 3, 2), 2, (s, leader) -> {
+            List<Machine> others = s.allBut(members(s).toArray(Machine[]::new));
+            s.operator.move(1, Stage.ids(leader, others.get(0), others.get(1)));
+            s.operator.createTenant("beside", 1, _ -> {});
+            s.until("it leads both",
+                    () -> leader.boot().leads(1) && leader.boot().engine().directory().tenant("beside") != null);
+            s.assume(s.world.history.directory().tenant("beside").shards().contains(1));
+            s.endChecks();
+            append(s, leader, 12 * SECOND);
+            long began = s.world.scheduler.now();
+            for (int i = 0; i < 3; i++) {
+                assertInstanceOf(Reply.Appended.class,
+                        s.ask(leader, new Request.Append(s.world.keys.adminKey(), "beside", "s",
+                                i, List.of(Event.binary("e" + i, "", new byte[200_000])))));
+            }
+            long took = (s.world.scheduler.now() - began) / MILLI;
+            KnownBug.shows("they took", () -> assertTrue(took < 500, "they took " + took + " ms"));
+        });
+    }
+
     private static void playWithSlowTrims(int followers, BiConsumer<Stage, Machine> script) {
-        Stage.play(1, Archiving.THREE_OF_SIX, s -> {
+        playWithSlowTrims(Archiving.THREE_OF_SIX, followers, script);
+    }
+
+    private static void playWithSlowTrims(Shape shape, int followers, BiConsumer<Stage, Machine> script) {
+        Stage.play(1, shape, s -> {
             SlowOldVolumes store = new SlowOldVolumes(s.world, 40 * MILLI);
             s.nodes.forEach(node -> node.ownStore = store);
             new Archivist(s.world, s.operator).setArchive();

@@ -17,6 +17,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -114,6 +115,19 @@ class PositionLagsTest {
                         s.recover();
                     }
                     assertEquals(List.of(true), found(s, _ -> true));
+                });
+    }
+
+    /** E could have forged this save, and can still read the gauge. */
+    @Test
+    void norForASaveFromBeforeAMemberLeftBothShards() {
+        play(s -> Stage.ids(s.a, s.b, s.e),
+                (s, stream) -> new Cursor.Feed(s.world.cluster().toString(), "wide", stream), s -> {
+                    s.operator.move(0, Stage.ids(s.a, s.b, s.e));
+                    s.recover();
+                    IntStream.of(0, 1).forEach(shard -> s.operator.move(shard, Stage.ids(s.a, s.b, s.c)));
+                    s.recover();
+                    KnownBug.shows("but was: <[true]>", () -> assertEquals(List.of(false), found(s, _ -> true)));
                 });
     }
 
