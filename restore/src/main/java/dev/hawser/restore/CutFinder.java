@@ -197,7 +197,7 @@ public final class CutFinder {
             Base base = certificates.base(certificate);
             String name = objects.baseName(base.digest());
             if (base.end().index() > certificates.floor() && archived.catalog().era() != 0
-                    && !certificates.isOfThisEra(certificate, base)) {
+                    && !certificates.followsOpening(certificate, base)) {
                 throw StoreException.wrong(name, "it is of another restore");
             }
             if (purge != null && purge.isAfter(base)) {

@@ -162,7 +162,7 @@ final class ShardCertificates {
      * Whether a base past the floor has the entry that opened the era. If damage hides that entry, keys in force are as good a proof, provided
      * that the era has an authority of its own. Without one, another restore's nodes could have the same keys' ranks.
      */
-    boolean isOfThisEra(ArchiveCertificate certificate, Base base) {
+    boolean followsOpening(ArchiveCertificate certificate, Base base) {
         try {
             return directory.opensEra(shard, positionAt(base, floor() + 1));
         } catch (StoreException failure) {
