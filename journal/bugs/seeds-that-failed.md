@@ -12,3 +12,5 @@ A model traced each on `42b89688`.
 | `--erase` 840007, 840060 | The seed's own check could not read an upload that the store had spoilt. The purge takes such a volume for one that may be of a lost history, and waits for holds to end. | The check allows that refusal. |
 | `--erase` 841066 | The check searched a node that had been removed half-way through a purge. No purge reaches those. | It searches members only. |
 | `--erase --recover` 731081 | [A second recovery forgot what the first was to erase again](g6-recovery-undoes-an-erasure.md). | A leak, mended there |
+| `--erase --recover` 930153, 930247 on `63fdb99e` | [Emptied founders cannot be sent purged entries](j53-purged-entries-cannot-be-copied.md). | **Open**, and such seeds still fail |
+| `--erase --recover` 930023 on `63fdb99e` | Founders of a history that lacks a purge restarted, and waited for a base that the purge had dropped. | The seed vouches `--without-archive` there, as it recovered. |

@@ -329,9 +329,9 @@ public final class Disasters {
             if (serving(shard).anyMatch(replica -> !OneHistory.holds(committed(replica), flushed.get(shard)))) {
                 throw new Violation("archive", "shard " + shard + " goes on by itself without " + flushed.get(shard));
             }
-            boolean mayLackErasures = recover(shard, putsBack, lost, Objects.requireNonNull(before.get(shard)));
-            if (erasers != null && (mayLackErasures || storeIsDown)) {
-                erasers.forgetThoseAfter(check.tip(shard));
+            recover(shard, putsBack, lost, Objects.requireNonNull(before.get(shard)));
+            if (erasers != null && storeIsDown) {
+                erasers.forgetAllBut(shard, List.of(check.tip(shard)));
             }
         }
         Stream.ofNullable(erasers).forEach(Erasers::requireHidden);
@@ -353,13 +353,16 @@ public final class Disasters {
         return true;
     }
 
-    /** A thief or former members could have made such a certificate, so no erasure can be kept on its word. */
-    private boolean hasFormerSigner(Catalog catalog, int shard) {
+    /** The entries of a log that a certificate in force ends at. A thief or former members could have made any other. */
+    private Stream<Fact> certifiedIn(Fact last, Catalog catalog) {
+        int shard = last.entry.shard();
         Directory directory = world.history.directory();
         return new StoreGate(catalog, directory, new Proofs(directory), _ -> {}).certificates(shard)
-                .anyMatch(certificate -> certificate.statement().generation() < directory.settledGeneration(shard)
-                        || certificate.seals().stream()
-                                .anyMatch(seal -> directory.isRetired(seal.node(), seal.signer().rank())));
+                .filter(certificate -> certificate.statement().generation() >= directory.settledGeneration(shard)
+                        && certificate.seals().stream()
+                                .noneMatch(seal -> directory.isRetired(seal.node(), seal.signer().rank())))
+                .flatMap(certificate -> Stream.ofNullable(world.history.fact(certificate.statement().end().hash())))
+                .filter(end -> OneHistory.holds(last, end));
     }
 
     /** For a command that asks which copy to keep. */
@@ -386,11 +389,8 @@ public final class Disasters {
         }
     }
 
-    /**
-     * Runs the command until the shard serves. It may die half-way, and a node may pause or crash under it. Returns whether the operator
-     * had to go on without the archive's erasures.
-     */
-    private boolean recover(int shard, boolean putsBack, List<Machine> lost, Fact before) {
+    /** Runs the command until the shard serves. It may die half-way, and a node may pause or crash under it. */
+    private void recover(int shard, boolean putsBack, List<Machine> lost, Fact before) {
         Catalog catalog = new Catalog(world.archive.faultless(), 0);
         List<Fact> survived = replicas(shard).flatMap(replica -> Stream.ofNullable(committed(replica)))
                 .filter(fact -> OneHistory.holds(before, fact)).toList();
@@ -427,15 +427,14 @@ public final class Disasters {
             Stream.ofNullable(record).forEach(records::add);
             needsARestore |= salvager.hasMetAPurge();
             isDoubted |= salvager.hasWaivedErasures();
-            if (isDoubted && !hasFormerSigner(catalog, shard)) {
-                throw new Violation("erasure",
-                        "those of shard " + shard + " are doubted, and every signer is in force");
-            }
             if (needsARestore && survived.stream().anyMatch(fact -> OneHistory.holds(fact, purged.get(shard)))) {
                 throw new Violation("progress", "a copy of shard " + shard + " from after the purge is refused");
             }
             if (nodes == null && !records.isEmpty()) {
                 vouchIfAdvised(shard);
+                if (needsARestore) {
+                    world.network.running().forEach(operator::goOnWithoutArchive);
+                }
             } else if (record != null && !stumbles) {
                 checkSafeToStop(survived);
             }
@@ -458,10 +457,13 @@ public final class Disasters {
                 }
                 check.goesOnFrom(first);
                 histories.put(shard, leader.history());
-                if (awaitErasures(shard)) {
-                    return needsARestore || isDoubted;
+                if (!awaitErasures(shard)) {
+                    continue;
+                } else if (erasers != null && (needsARestore || isDoubted)) {
+                    erasers.forgetAllBut(shard, Stream.concat(Stream.of(check.tip(shard)),
+                            needsARestore ? Stream.empty() : certifiedIn(before, catalog).limit(1)).toList());
                 }
-                continue;
+                return;
             }
             if (record != null && !stumbles) {
                 break;

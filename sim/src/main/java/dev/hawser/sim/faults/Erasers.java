@@ -74,16 +74,15 @@ final class Erasers {
                 }));
     }
 
-    /** For a shard that goes on from this entry without the archive's erasures, on an operator's word. */
-    void forgetThoseAfter(Fact last) {
-        Set<String> made = OneHistory.backFrom(last).stream()
+    /** For a shard that may lack, on an operator's word, the erasures that are in none of the logs that end with these entries. */
+    void forgetAllBut(int shard, List<Fact> ends) {
+        Set<String> made = ends.stream().flatMap(end -> OneHistory.backFrom(end).stream())
                 .flatMap(fact -> fact.entry.body() instanceof RulingEntry entry
                         && entry.ruling() instanceof Removal removal
                                 ? Stream.of(removal.name())
                                 : Stream.empty())
                 .collect(Collectors.toSet());
-        acknowledged.entrySet()
-                .removeIf(each -> each.getValue() == last.entry.shard() && !made.contains(each.getKey()));
+        acknowledged.entrySet().removeIf(each -> each.getValue() == shard && !made.contains(each.getKey()));
     }
 
     /** Asks every node for each stream whose erasure was acknowledged. Returns those that no node calls erased. */

@@ -84,7 +84,7 @@ public final class Boot implements Platform {
         dice = new Dice(world.dice.nextLong());
         // The origin of a monotonic clock is arbitrary, and may be negative.
         clockOrigin = dice.nextLong() >> 2;
-        clockRate = world.shape.skewed() ? dice.nextDouble(0.75, 1.33) : 1;
+        clockRate = world.shape.skewed() ? dice.nextDouble(0.75, world.shape.fastestClock()) : 1;
         clock = new LeaseClock(this::steadyNanos, this::wallMillis);
     }
 

@@ -12,6 +12,7 @@ import dev.hawser.admin.ClusterStatus;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.sim.faults.Salvager;
@@ -65,29 +66,51 @@ class StalledRecoveriesTest {
         });
     }
 
-    /** Retired keys have signed the base that C has, and no log takes a purged entry. C would read a newer base back in minutes. */
+    /** C's base is of a purge, and no log takes a purged entry. Its signers' keys are then retired. */
+    private static void purgeAndRotate(Stage s, Runnable beforeTheRotation) {
+        s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
+        s.recover();
+        Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, "purged", 0, s.newAppend().events()));
+        new Removing(s).erase("purged");
+        assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
+        beforeTheRotation.run();
+        s.rotate(s.a, s.b, s.c);
+    }
+
+    private static void recoverFromC(Stage s) {
+        s.endChecks();
+        s.endsDown();
+        s.c.kill();
+        List.of(s.a, s.b).forEach(Machine::wipe);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        assertNotNull(heedingTheArchive(s).recover(0));
+    }
+
+    /** C would read that base back in minutes. */
     @Test
     void emptiedFoundersStartFromANewerBaseAfterAPurgeAndARotation() {
         Archiving.playArchived((s, archivist) -> {
-            s.operator.move(Shards.DIRECTORY, Stage.ids(s.d, s.e, s.nodes.get(5)));
-            s.recover();
-            Archiving.commit(s, new Request.Append(s.key, Stage.TENANT, "purged", 0, s.newAppend().events()));
-            new Removing(s).erase("purged");
-            assertNull(PurgeRecordsTest.purge(s, (_, _) -> {}));
-            s.rotate(s.a, s.b, s.c);
+            purgeAndRotate(s, () -> {});
             Archiving.archive(s, archivist, 1);
             // C stores a commit with the next entry.
             Archiving.commit(s, s.newAppend());
             s.run(SECOND);
-            s.endChecks();
-            s.endsDown();
-            s.c.kill();
-            List.of(s.a, s.b).forEach(Machine::wipe);
-            s.nodes.forEach(Machine::start);
-            s.run(5 * SECOND);
-            assertNotNull(heedingTheArchive(s).recover(0));
+            recoverFromC(s);
             s.within(20 * SECOND, "it serves", () -> s.replica(s.c).takesProposals());
             assertEquals(23, s.read(s.a, null).head());
+        });
+    }
+
+    @Test
+    void theyCannotIfTheCopyHasNoCertificateFromAfterTheRotation() {
+        Archiving.playArchived((s, _) -> {
+            purgeAndRotate(s, () -> s.world.archive.set(FaultyStore.Fault.DOWN, 1));
+            List.of(s.a, s.b, s.c).forEach(Machine::kill);
+            s.world.archive.heal();
+            recoverFromC(s);
+            KnownBug.shows("it serves",
+                    () -> s.within(180 * SECOND, "it serves", () -> s.replica(s.c).takesProposals()));
         });
     }
 
