@@ -225,7 +225,7 @@ public final class Enforcer {
             wanted.add(unapproved);
         }
         for (TenantRules.MaxAge maxAge : inTurn(rules.maxAges(), rulings.of(tenant.id()))) {
-            long through = stopwatches.olderThan(maxAge.millis(), shard);
+            long through = stopwatches.expiredBy(maxAge.millis(), shard);
             if (through > 0) {
                 wanted.add(Removal.ofPrefix(tenant.id(), tenant.name(), maxAge.prefix(), through, maxAge.orderedBy()));
             }

@@ -159,6 +159,6 @@ final class Objections {
 
     private boolean hasExpired(Removal removal, TenantRules.@Nullable MaxAge maxAge) {
         return maxAge != null && !directory.rules().isExpiryPaused() && maxAge.orderedBy().equals(removal.orderedBy())
-                && removal.through() <= stopwatches.olderThan(maxAge.millis(), shard);
+                && removal.through() <= stopwatches.expiredBy(maxAge.millis(), shard);
     }
 }

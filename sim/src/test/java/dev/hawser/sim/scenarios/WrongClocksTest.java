@@ -18,6 +18,7 @@ import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.world.Dice;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,6 +101,30 @@ class WrongClocksTest {
             ages.pass(10);
             ages.setClocks(-daysStillSlow * DAY_MILLIS);
             ages.assertAllExpireWithin(60);
+        });
+    }
+
+    @Test
+    void aShortSpellOfFastClocksExpiresNothing() {
+        Removing.play((s, r) -> {
+            Ages ages = new Ages(s, r, 3200);
+            ages.setClocks(DAY_MILLIS);
+            ages.pass(60);
+            ages.setClocks(0);
+            ages.pass(10);
+        });
+    }
+
+    /** To the nodes, that is a suspension or an outage of a day. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butOneThatLastsOrSpansARestartDoes(boolean restarts) {
+        Removing.play((s, r) -> {
+            Ages ages = new Ages(s, r, restarts ? 3200 : 320);
+            s.endChecks();
+            ages.setClocks(DAY_MILLIS);
+            Archiving.restart(s, restarts ? s.nodes : List.of());
+            KnownBug.shows("expires early", () -> ages.pass(40));
         });
     }
 
