@@ -1,8 +1,10 @@
 package dev.hawser.archive.purge;
 
+import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.shard.ArchiveAudit;
+import dev.hawser.archive.shard.ArchivedTenants;
 import dev.hawser.archive.shard.IndexedVolume;
 import dev.hawser.archive.shard.StreamHead;
 import dev.hawser.archive.shard.VolumeContents;
@@ -165,7 +167,16 @@ final class PurgePlan {
 
     /** A removal covers only what is before it, so the volumes are taken from the newest. */
     private void addRemovals(Base base, Base withHeads) {
-        for (ChainPage.Link link : VolumeContents.links(objects, base)) {
+        List<ChainPage.Link> links = Fetch
+                .unlessDamaged(() -> Fetch.patiently(() -> VolumeContents.links(objects, base)), _ -> {});
+        if (links == null) {
+            // Any tenant may have one there. An object that has nothing removed stays as it is.
+            Stream.of(new ArchivedTenants(objects.cluster(), withHeads, heads).ids(),
+                    base.rulings().byTenant().keySet(), Set.of(Id128.ZERO)).flatMap(Set::stream)
+                    .forEach(tenant -> reaches.merge(tenant, new Reach(1, base.end().index()), Reach::with));
+            return;
+        }
+        for (ChainPage.Link link : links) {
             if (link.body() instanceof RulingEntry entry && entry.ruling() instanceof Removal removal) {
                 StreamHead head = removal.scope() == Removal.Scope.STREAM
                         ? StreamHead.find(heads, withHeads,

@@ -228,10 +228,21 @@ public final class ShardPurge {
                         throw failure;
                     }
                     requireNotOvertaken.run();
-                    damage = damage == null ? failure.getMessage() : damage;
+                    damage = damage == null ? failure.getMessage() + unproved(target, failure) : damage;
                 }
             }
             return new Outcome(replaced.size(), deleted.size(), damage);
+        }
+
+        /** If the volume's chain is what is damaged, the objects that cannot be purged without it. */
+        private String unproved(PurgePlan.Target target, StoreException failure) {
+            String chain = objects.name(new ObjectId(target.originals().getFirst().attempt(), 0));
+            return String.valueOf(failure.getMessage()).contains(chain) && target.originals().getFirst().number() > 0
+                    ? "; put it back, or give up all events of " + target.originals().stream().map(objects::name)
+                            .collect(Collectors.joining(", "))
+                            + " by deleting those, with any folder of that name under "
+                            + ShardObjects.purgedFolder(objects.shard())
+                    : "";
         }
 
         private boolean isOldManifest(Shredder.Copy copy) {

@@ -114,6 +114,27 @@ class LastLookTest {
         removing.audit();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostChainNamesWhatMustBeGivenUpAndKeepsNoOtherVolumeFromBeingPurged(boolean hasTheErasure) {
+        shard.archive(shard.volume(true, 1, () -> shard.events(SampleShard.tenant(0), "late", 1, new byte[9])));
+        long withEvent = shard.base.attempt();
+        removing.erase(0, "late");
+        removing.erase(1, "s5");
+        removing.stored.remove(shard.objects.name(new ObjectId(hasTheErasure ? shard.base.attempt() : withEvent, 0)));
+
+        RemovingShard.Result result = removing.purge();
+        assertNotEquals(0, result.rewritten());
+        if (!hasTheErasure) {
+            String bodies = shard.objects.name(new ObjectId(withEvent, 1));
+            assertTrue(String.valueOf(result.damage()).contains(bodies), result.damage());
+            removing.stored.remove(bodies);
+            result = removing.purge();
+        }
+        assertNull(result.damage());
+        assertEquals(List.of(), List.copyOf(removing.leftOver()));
+    }
+
     /** Then its heads are known to be gone, and the index has its volume and those before it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
