@@ -254,8 +254,7 @@ public final class FolderStore implements ObjectStore, Shredder {
             for (Path child : children) {
                 String name = folder + child.getFileName();
                 boolean passed = (name + "/").compareTo(after) < 0 && !after.startsWith(name + "/");
-                if (!passed && (!name.startsWith(HIDDEN, folder.length())
-                        || (withHiddenFiles && !Files.isDirectory(child)))) {
+                if (!passed && (withHiddenFiles || !name.startsWith(HIDDEN, folder.length()))) {
                     due.add(name);
                 }
                 names++;

@@ -37,6 +37,10 @@ class ShredderTest {
         store.copies("shards/1/").stream().filter(Shredder.Copy::isUnfinished).forEach(store::delete);
         assertFalse(Files.exists(partial));
         assertDeletesOnlyThat(store, store, 1);
+
+        Files.write(Files.createDirectories(folder.resolve("own/shards/9/.rsync-partial")).resolve("a"), bytes(1));
+        assertEquals(List.of("shards/9/.rsync-partial/a"),
+                store.copies("shards/9/").stream().map(Shredder.Copy::name).toList());
     }
 
     @ParameterizedTest

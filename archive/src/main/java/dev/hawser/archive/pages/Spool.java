@@ -4,6 +4,8 @@ import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.PageRef;
 import dev.hawser.protocol.archive.SpoolFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,8 @@ public final class Spool {
     private final @Nullable SpoolFiles files;
     private final LongSupplier nanos;
     private final Map<Name, SpooledVolume> volumes = new ConcurrentHashMap<>();
+    /** Those whose files are yet to be deleted. */
+    private final List<SpooledVolume> closed = new ArrayList<>();
     private final AtomicLong lastFile = new AtomicLong();
     private final AtomicLong usedBytes = new AtomicLong();
     private volatile @Nullable Long failedAt;
@@ -64,22 +68,43 @@ public final class Spool {
 
     /** Deletes what is no longer read, or everything if the disk needs the room. It waits for the disk. */
     public void sweep() {
-        sweep(usedBytes.get() / 2 > roomBytes());
+        try {
+            sweep(usedBytes.get() / 2 > roomBytes());
+        } catch (IOException failing) {
+            // The next sweep tries again.
+        }
     }
 
-    /** Deletes every file, whoever is reading it. */
+    /** Deletes every file, whoever is reading it. It throws if one is left. */
     public void clear() {
-        sweep(true);
+        try {
+            sweep(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    private synchronized void sweep(boolean all) {
+    private synchronized void sweep(boolean all) throws IOException {
         long now = nanos.getAsLong();
         volumes.forEach((name, volume) -> {
             if ((all || now - volume.usedAt >= (volume.passed ? PASSED_NANOS : IDLE_NANOS))
                     && volumes.remove(name, volume)) {
-                usedBytes.addAndGet(-volume.delete());
+                usedBytes.addAndGet(-volume.close());
+                closed.add(volume);
             }
         });
+        IOException failure = null;
+        for (SpooledVolume volume : List.copyOf(closed)) {
+            try {
+                volume.deleteFile();
+                closed.remove(volume);
+            } catch (IOException e) {
+                failure = e;
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
     }
 
     private long roomBytes() {

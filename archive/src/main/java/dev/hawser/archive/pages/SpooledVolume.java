@@ -84,14 +84,13 @@ final class SpooledVolume {
         return charge;
     }
 
-    /** Returns how much room that gave back. */
-    synchronized long delete() {
+    /** Returns how much room that gives back. Its file is then to be deleted. */
+    synchronized long close() {
         deleted = true;
-        try {
-            files.delete(file);
-        } catch (IOException failing) {
-            // The next start deletes it.
-        }
         return charged;
+    }
+
+    void deleteFile() throws IOException {
+        files.delete(file);
     }
 }

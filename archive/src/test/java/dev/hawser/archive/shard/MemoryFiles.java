@@ -33,7 +33,10 @@ final class MemoryFiles implements SpoolFiles {
     }
 
     @Override
-    public void delete(long file) {
+    public void delete(long file) throws IOException {
+        if (failsWrites) {
+            throw new IOException("the disk has failed");
+        }
         files.remove(file);
     }
 

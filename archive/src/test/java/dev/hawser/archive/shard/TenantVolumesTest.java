@@ -26,6 +26,7 @@ import dev.hawser.protocol.log.Sought;
 import dev.hawser.protocol.log.UnsequencedAppend;
 import dev.hawser.protocol.log.Usage;
 import dev.hawser.wire.WireWriter;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +91,22 @@ class TenantVolumesTest {
             }
             assertTrue(shard.waits <= (cacheBytes == 0 ? 20 : 8), shard.waits + " waits");
         }
+    }
+
+    @Test
+    void aSpoolIsNotClearedUntilItsFilesAreDeleted() {
+        archive(1);
+        MemoryFiles files = new MemoryFiles();
+        Spool spool = new Spool(files, () -> 0);
+        PageRef bodies = shard.base.layout().objects().get(1);
+        spool.seat(0, bodies).fill(shard.pages(0), List.of(bodies));
+        files.failsWrites = true;
+        spool.sweep();
+        assertThrows(UncheckedIOException.class, spool::clear);
+        assertTrue(files.bytes() > 0);
+        files.failsWrites = false;
+        spool.clear();
+        assertEquals(0, files.bytes());
     }
 
     @Test
