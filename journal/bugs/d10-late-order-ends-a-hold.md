@@ -14,6 +14,8 @@
   counts as made at that refusal (`LateOrders`). An interrupted command renews nothing. The cost is a line in `audit` that wrongly blames the clocks.
 - **`hold release`** gave no order if it saw no hold, so it could not call off a `hold add`. It now releases a hold that cannot exist.
 - **Below level 5,** `hold add` now always places a hold with a new id, which a late release does not name (`LateCommandsTest.norBelowTheFifthLevel`). Each repeat there counts against a tenant's 1,000 holds.
-- **Left: other orders below level 5, and a `hold add` of an earlier command.** A second reader noted that a new command could wait ten minutes for earlier orders to expire, and look again. That is not built, and an order from a fast clock would outlast the wait. **The nodes cannot mend it.** The way back needs every node to apply a log as `66bfdd3c` does, and that release applies a late order. So only the leader could stop one,
+  Every order about a tenant's rules also takes the first free id of a series that follows from the tenant's name (`OrderTurns`). A later order thus takes the id of one that is held up, and every release applies an id once.
+  That needs no clock. A command that is still running takes the next id, and its exit code says so. It costs two round trips for each earlier order of the series. Freezes and quotas can come from provisioners, whose ids are their own, and the roster and the archive go by the ids of their orders.
+- **Left: other orders below level 5, and any of an earlier command.** **The nodes cannot mend it.** The way back needs every node to apply a log as `66bfdd3c` does, and that release applies a late order. So only the leader could stop one,
   by not appending it. But the leader may run `66bfdd3c`, and a new one sees only the order's bytes. Those of a late order from a fast clock equal those of a timely one from a right clock.
   `cluster upgrade` ends this. `LateOrdersTest` has the expected failure.

@@ -9,4 +9,4 @@
 - **What a second tester broke.** A model tester of this fix lost a base that had left a table alone, and no node could guess it again. And the leader never went back to a table that had been put back.
   A rebuild now tries each table (`Guess`), and the leader tries the merge again every eight volumes.
 - **Tests.** `DamageAfterPurgeTest`, with the planted `lost-heads-stay-lost` and `merge-insists-on-a-lost-table`.
-- **Left.** The events that such a table finds stay unreadable, with an alarm, though their bodies are sound. [Leaves of heads that no node has kept](lost-cold-heads-end-archiving.md) are made again.
+- **Left.** The events that such a table finds stay unreadable, with an alarm, though their bodies are sound (`aTableThatIsLostAfterThePurgeIsNotMadeAgain` expects that). [Leaves of heads that no node has kept](lost-cold-heads-end-archiving.md) are made again.

@@ -15,7 +15,7 @@
 - **A trap.** `Platform.nanos` adds whatever the wall clock gains, to count suspensions. The stopwatch needs `steadyNanos`.
 - **What a tester broke.** A model tester had `retention set` expire an event at once with no `--yes`. The stopwatch knew its true age, and the command went by the date that a fast clock had given it.
   The command now also asks a majority what that age would remove (`RuleCommandsTest.anEventThatIsOlderThanItsDateSaysNeedsTheConfirmationToo`).
-- **Left.** The stopwatch stands still while a majority is down, and starts only once the fault shows. A majority of fast clocks still expires events early, as the promise allows.
+- **Left.** The stopwatch stands still while a majority is down, and starts only once the fault shows. [Fast clocks](fast-clocks-expire-events.md) have their own page.
 - **Tests.** In `RemovalOrdersTest`: `theLastOfManyRetentionsExpiresItsEventsOnABusyShard`, `aFlushArchivesTheMarkThatDatesEventsWhichAreAlreadyArchived`,
   `clocksThatAreAllSlowForAWhileAgeNothing` and `clocksThatFallBackToHowTheyWereBeforeTheyWereSetRightAgeNothing`.
   For the stopwatch, `clocksThatWereOnceFastDoNotStopExpiry` and `WrongClocksTest`, which judges seeded histories of clocks and restarts by true time. Three bugs are planted.

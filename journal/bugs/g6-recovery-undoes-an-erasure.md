@@ -20,11 +20,10 @@
   (`soDoesASecondPutBackOfLongerCopies`). A damaged newest certificate was passed over in silence. The command now refuses, also for a forged one, until it is mended or `--without-archive` is given (`soAreErasures`).
   So it does if the members' keys were retired before the recovery, and the last certificate has later erasures: a thief could have signed it, so they cannot be kept (`oneThatOnlyRetiredKeysHaveCertifiedIsADoubt`).
   The second put-back also brought back a deleted tenant. Deletions and freezes now count in every recovery's history that the copy does not replace (`soIsADeletionBetweenAPutBackOfOlderCopiesAndOneOfNewer`).
-  A lost newest base passed for one of a dropped history. It now stops the command if the base before it is of the copy's history (`aLostBaseDoesNotPassForADroppedHistorys`). Two that are lost together still pass.
+  A lost newest base passed for one of a dropped history. It now stops the command, unless its certificates go back past the last purge's base (`lostBasesDoNotPassForADroppedHistorys`).
   The script of the damaged certificate still failed after its first fix: the copies had elected a leader, and passed that index. The newest certificate now counts at any index (`aDamagedNewestCertificateIsADoubtAlsoForALongerCopy`).
-  It is still missed if those copies certify a longer volume before the command runs.
 - **Cost.** Where the archive has more than the copy, each member reads the newer tables of heads. The shard is down until all is erased again. Beside nodes of an earlier release, such a shard's recovery is refused.
-- **Limits.** If the founders restart before the erasures are made, and another member has yet to join, the shard waits for `node vouch` for the founders. That is by reading a simulator's trace, and has no test. One node's word is taken for finding none. An erasure is missed if the store has lost every certificate since, or has damaged the last of a shorter branch. A shard that went on by `--without-archive`, and has outgrown the archived branch, is not compared with that. Expired events return until expiry is resumed.
+- **Limits.** If the founders restart before the erasures are made, and another member has yet to join, the shard waits for `node vouch` for the founders. That is by reading a simulator's trace, and has no test. One node's word is taken for finding none. [The later cases](g6-erasures-that-no-certificate-shows.md), and [expiries](g6-expired-events-return.md), have their own pages.
 - **Open in the simulator.** Five of 103 new seeds of `--erase --recover` fail on progress, and none was traced. In 730008, 730013, 730033 and 730076 a copy from after the purge is refused. In 730035 the members do not rejoin, which may be the stall above.
   `Disasters` goes on where a purge forbids a recovery, as no command does, so some may be its own doing. Its check of erased streams is too loose: it is waived for every shard on `LaterErasures`' own word that keys are retired.
   It should ask the directory, and waive only that shard's later erasures. `recovery-forgets-erasures` has not been run.

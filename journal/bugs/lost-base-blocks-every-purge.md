@@ -6,4 +6,4 @@
 - **Fix.** The walk ends at a damaged base. The older volumes are found, proved and purged through the newest index (`IndexedVolume`). Only their bases say which objects are heads, so the purge fails if a removal may reach back to them, unless the manifest shows that those heads are deleted. A shard whose signers have just left is flushed again.
 - **Rejected.** Stepping over the hole by its certificate. Retired keys could then name a false base, whose "old heads" the purge would delete.
 - **Test.** `LastLookTest.aLostBaseStopsOnlyThePurgeOfWhatReachesBackToIt`, `aLostBaseStopsNothingIfAPurgeHadBeenOverIt`. The race has only its tester's script.
-- **What is left.** If a base is lost before any purge has passed it, what reaches back to it is not called gone until it is put back. The base itself cannot be made again: it has the hashes of heads and of bodies that a purge has deleted. So a restore needs `--quick`.
+- **What is left.** If a base is lost before any purge has passed it, what reaches back to it is not called gone until it is put back. The base itself cannot be made again: it has the hashes of heads and of bodies that a purge has deleted (`DamageAfterPurgeTest.norIsABaseFromBeforeIt` expects that). So a restore needs `--quick`.

@@ -364,6 +364,24 @@ class KeptErasuresTest {
         });
     }
 
+    /** No disk that is left has it, and no object. */
+    @Test
+    void anExpiryThatWasNotArchivedIsLost() {
+        Archiving.playArchived((s, _) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            assertNull(r.order(new Change.SetRetention(TENANT, "", 1)));
+            s.until("all has expired", () -> s.read(s.a, null).events().isEmpty());
+            assertNull(r.order(new Change.ClearRetention(TENANT, "")));
+            putBack.run();
+            s.world.archive.heal();
+            assertNotNull(salvager(s, true).recover(0));
+            s.run(10 * SECOND);
+            KnownBug.shows("they return", () -> assertTrue(s.read(s.a, null).events().isEmpty(), "they return"));
+        });
+    }
+
     /** The copies have other events at the indexes that expired, and the archive is longer still. */
     @Test
     void norAnyThatTheCopiesHaveTakenSince() {
