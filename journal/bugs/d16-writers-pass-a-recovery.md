@@ -30,7 +30,7 @@
   (`aGuardedWriteIsRefusedAfterAPutBackToBeforeTheUpgrade`, `ImporterTest`). If the level is raised again before the recovery, a writer that was idle throughout still passes.
 - **A wrong first fix.** The waiting task never asked again, and so never failed. The tester's script showed that, and `PutBackIT` has it.
 - **Sixteen restarts** made an idle import report a put-back, since a log lists only so many. It still cannot show that the writes are kept, so the writer stops, but says that (`ImporterTest.moreRestartsThanALogListsAreNotCalledAPutBack`).
-  A token would show it, but needs a read of the disk or the archive for a credential that only writes.
+  `FeedsAcrossHistoriesTest.butNotAfterMoreRestartsThanTheLogLists` expects that stop. A token would show it, but needs a read of the disk or the archive for a credential that only writes.
 
 ## Connectors that start between a put-back and its command
 
@@ -51,6 +51,7 @@
 - **What remains** is that it copies new events until the command has run (`PutBackIT` expects that). Nothing is skipped. No fix keeps it running through a power cut. Take two runs, in which all nodes and the worker stop at the same offset. In one, the task had copied
   one more event, and a put-back loses that. In the other there was none, and the nodes only restart. The new task gets the same offset, and the same answers from Hawser. It cannot read the topic, and Connect stores an offset only after a record, so no task can
   note beforehand how far it will go. To stop in the first run it must stop in the second, where KC6 has it wait and go on.
+  A second reader checked this, and named what would break its premises: a note of the task's own, stored ahead. In Hawser that needs a key that writes, and the put-back loses it. In Kafka it needs marker records in some topic. Both were rejected.
 
 ## Leads that were tried
 
@@ -65,3 +66,13 @@
 | A guard whose sender threw never answered that question again. | Real, though only a test's sender throws. | `ImporterTest.aQuestionWhoseSendingThrewIsAskedAgain` |
 | A worker's own `consumer.auto.offset.reset` or `consumer.enable.auto.commit` was not seen. | Real. A task now reads both from its consumer's private fields, and refuses them. | `WorkerConsumerTest` |
 | On a restored cluster of 4,096 shards, a part of an HTTPS import got 413 for the `history` that it had been given. | Real, as a model tester showed. The text now has each pair of names once, as a sink's note does. | `ImporterTest.theTextOfTheWidestGuardFitsARequest` |
+
+These were only read, and nothing was changed:
+
+| Lead | Reading |
+|---|---|
+| `metadata_base64` does not import. | Real. The line is refused, and `--ignore` leaves the field out. Only a client of one's own can store such metadata. |
+| A worker's `leave` after a recovery has lost its joining | It is not told of the loss, but it reads no more, and an unsaved batch is called fenced. A worker that left a moment before the recovery learns as little. |
+| A fenced save in a recovered tail | It would be [a refused append that a recovery stores](recovery-stores-a-refused-append.md), which is open. |
+| Two plain `saveAsync` calls at once that both end as unknown | Only one id is kept, so the other save can land after a reset, as any unknown write can. |
+| Exports beside erasures | An export fails if a stream that it has yet to read is erased, as the manual says. A tenant that erases more often than an export takes can go without one. |

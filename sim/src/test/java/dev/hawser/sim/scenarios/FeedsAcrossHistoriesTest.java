@@ -20,11 +20,13 @@ import dev.hawser.client.HawserException;
 import dev.hawser.client.HistoryGuard;
 import dev.hawser.client.Importer;
 import dev.hawser.directory.Build;
+import dev.hawser.protocol.quorum.ColdStart;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
 import dev.hawser.storage.disk.SimulatedDisk;
+import dev.hawser.testkit.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -223,13 +225,7 @@ class FeedsAcrossHistoriesTest {
     void aWriterGoesOnAfterARestartOnlyIfItsWritesAreKept(boolean areLost) {
         Stage.play(SHAPE, s -> {
             s.endChecks();
-            HistoryGuard guard = new HistoryGuard(
-                    (request, onReply) -> onReply.accept(s.ask(s.leader(s.nodes), request)), s.key, false);
-            Consumer<String> write = id -> assertDoesNotThrow(() -> {
-                Importer importer = new Importer(guard, Duration.ofMinutes(1));
-                importer.add(1, Stage.TENANT, "imported", Event.json(id, "", "1"));
-                assertTrue(importer.flush(Duration.ofMinutes(1)), () -> String.valueOf(importer.lastSetback()));
-            });
+            Consumer<String> write = writer(s);
             write.accept("first");
             putBack(s, () -> Stream.of("lost").filter(_ -> areLost).forEach(write));
             if (areLost) {
@@ -241,6 +237,29 @@ class FeedsAcrossHistoriesTest {
             assertEquals(areLost ? 1 : 2, assertInstanceOf(Reply.Page.class, s.ask(s.leader(s.nodes),
                     new Request.Read(s.key, Stage.TENANT, "imported", 0, 9, false, null))).head());
             s.endsDown();
+        });
+    }
+
+    @Test
+    void butNotAfterMoreRestartsThanTheLogLists() {
+        Stage.play(SHAPE, s -> {
+            s.endChecks();
+            Consumer<String> write = writer(s);
+            write.accept("first");
+            IntStream.range(0, ColdStart.MOST).forEach(_ -> putBack(s, () -> {}));
+            KnownBug.shows("have restarted 16 times", () -> write.accept("next"));
+            s.endsDown();
+        });
+    }
+
+    /** Imports an event of each id, all under one guard. */
+    private static Consumer<String> writer(Stage s) {
+        HistoryGuard guard = new HistoryGuard(
+                (request, onReply) -> onReply.accept(s.ask(s.leader(s.nodes), request)), s.key, false);
+        return id -> assertDoesNotThrow(() -> {
+            Importer importer = new Importer(guard, Duration.ofMinutes(1));
+            importer.add(1, Stage.TENANT, "imported", Event.json(id, "", "1"));
+            assertTrue(importer.flush(Duration.ofMinutes(1)), () -> String.valueOf(importer.lastSetback()));
         });
     }
 
