@@ -14,3 +14,6 @@ A model traced each on `42b89688`.
 | `--erase --recover` 731081 | [A second recovery forgot what the first was to erase again](g6-recovery-undoes-an-erasure.md). | A leak, mended there |
 | `--erase --recover` 930153, 930247 on `63fdb99e` | [Emptied founders cannot be sent purged entries](j53-purged-entries-cannot-be-copied.md). | **Open**, and such seeds still fail |
 | `--erase --recover` 930023 on `63fdb99e` | Founders of a history that lacks a purge restarted, and waited for a base that the purge had dropped. | The seed vouches `--without-archive` there, as it recovered. |
+| `--erase --recover` 850428, 850453 on `9598ec33` | Emptied founders and purged entries again | **Open** |
+| `--erase --recover` 850121, 850373, 850884 on `9598ec33` | [A pause made a node give up its directory](pause-rewinds-the-directory.md). | Fixed |
+| `--recover` 940194 on `d6c3b865` | A cursor of a lost history got `bad_token`, and not `lost_in_restore`. Its history's name was the one in 4,096 that passes for a cold start (`Lineage.hasSameRecoveries`). | **Open**, and still a refusal. A longer name needs a new cursor. |

@@ -51,14 +51,18 @@ public final class DirectoryRewind {
     }
 
     public void tick() {
-        shownBy.values().removeIf(shown -> loop.now() - shown.at > loop.timeouts.request());
+        noteProgress();
         shownTo.values().removeIf(at -> loop.now() - at > loop.timeouts.retry());
-        advancedAt = shownBy.isEmpty() || sync.reached() > reached ? loop.now() : advancedAt;
-        reached = Math.max(reached, sync.reached());
         if (!sync.history().equals(RecoveryRecord.NONE)) {
             show(sync.history());
         }
         followOwnReplica();
+    }
+
+    private void noteProgress() {
+        shownBy.values().removeIf(shown -> loop.now() - shown.at > loop.timeouts.request());
+        advancedAt = shownBy.isEmpty() || sync.reached() > reached ? loop.now() : advancedAt;
+        reached = Math.max(reached, sync.reached());
     }
 
     private void show(RecoveryRecord history) {
@@ -76,6 +80,8 @@ public final class DirectoryRewind {
         if (sender == null || history.equals(sync.history()) || sync.history().replaces(history.id())) {
             return;
         }
+        // After a pause this comes before any tick, and the copy has had no time to catch up.
+        noteProgress();
         shownBy.put(from, new Shown(history.id(), loop.now()));
         List<Integer> nearest = failureDetector.peers(heartbeat -> heartbeat.directoryHops() <= sender.directoryHops());
         // A pin shows no fork, and nor does a short copy that parted from the other in a put-back.

@@ -5,6 +5,7 @@ import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Reply;
@@ -14,6 +15,7 @@ import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.protocol.quorum.RecoveryStatus;
 import dev.hawser.sim.faults.Salvager;
+import dev.hawser.sim.world.Boot;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
@@ -315,6 +317,26 @@ class NamedHistoriesTest {
                             .equals(s.d.boot().engine().directory().position()));
             assertNull(s.e.boot().engine().directory().tenant("given-up"));
             assertEquals(1, s.read(s.e, null).head());
+        });
+    }
+
+    /** A restart would interrupt the recovery of the shards that follows. */
+    @Test
+    void oneThatWasOnlyPausedKeepsItsCopyAndDoesNotRestart() {
+        Stage.play(s -> {
+            s.endChecks();
+            s.endsDown();
+            List.of(s.a, s.b, s.c).forEach(Machine::wipe);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            s.acceptLoss(DIRECTORY);
+            Boot paused = s.e.boot();
+            paused.pause(true);
+            s.run(10 * SECOND);
+            paused.pause(false);
+            s.run(10 * SECOND);
+            assertSame(paused, s.e.boot());
+            assertEquals(s.d.boot().engine().directory().position(), paused.engine().directory().position());
         });
     }
 }
