@@ -21,7 +21,10 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -53,7 +56,7 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int
         for (Base tip : tips(certifiedAfter(shared, damage::add), damage::add)) {
             if (!copy.hasGoneOnWithout(tip.history())) {
                 long both = Math.min(copy.commit(), copy.history().sharesThrough(tip.history()));
-                erasures(tip, both).stream().map(KeptRemoval::erasure).forEach(found::add);
+                erasures(tip, both, damage::add).stream().map(KeptRemoval::erasure).forEach(found::add);
                 Stream.ofNullable(Fetch.unlessDamaged(() -> expiries(tip, both, copy.last()), damage::add))
                         .forEach(found::addAll);
             }
@@ -131,10 +134,17 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int
         return Strays.unlessDamaged(() -> objects.base(digest));
     }
 
-    /** Those of a base that come after an entry, in their order. */
-    List<Removal> erasures(Base base, long after) {
+    /** Those of a base that come after an entry, in their order. One that cannot be read hides no other. */
+    List<Removal> erasures(Base base, long after, Consumer<String> damage) {
         ArchivedRemovals removals = new ArchivedRemovals(base, pages());
-        return each(removals.erasuresAfter(after).stream(), index -> removals.erasureAt(objects.cluster(), index));
+        List<Long> places = Fetch.unlessDamaged(() -> Fetch.patiently(() -> removals.erasuresAfter(after)), damage);
+        NavigableSet<String> unreadable = new ConcurrentSkipListSet<>();
+        List<Removal> erasures = each(places == null ? Stream.<Long>empty() : places.stream(),
+                index -> Optional.ofNullable(Fetch.unlessDamaged(
+                        () -> Fetch.patiently(() -> removals.erasureAt(objects.cluster(), index)), unreadable::add)))
+                .stream().flatMap(Optional::stream).toList();
+        unreadable.forEach(damage);
+        return erasures;
     }
 
     /** Each is cut to the copy's length. The copy's tail may be another, so each is also given without that. */

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * may have made up, so what it finds only ever stops a recovery. It throws {@link StoreException} if the store fails.
  */
 public final class UnkeptErasures {
-    private static final int MOST_NAMED = 10;
+    private static final int MOST_NAMED = 1000;
 
     /** The log that the recovery goes on from. */
     public interface Copy {
@@ -64,11 +64,15 @@ public final class UnkeptErasures {
 
     /** In words, or empty if there are none. */
     public String find() {
-        return find(later.after(chosen).removals());
+        return find(later.after(chosen).removals(), MOST_NAMED);
     }
 
-    /** The same, where no more than these are kept. */
+    /** The same, where no more than these are kept. It names every one. */
     public String find(List<KeptRemoval> kept) {
+        return find(kept, Integer.MAX_VALUE);
+    }
+
+    private String find(List<KeptRemoval> kept, int mostNamed) {
         List<String> names = objects.store().stream(objects.folder(), "").map(ObjectStore.Item::name)
                 .filter(name -> name.endsWith("-0") || objects.parseBase(name) != null).toList();
         later.each(names.stream().flatMap(name -> Stream.ofNullable(objects.parseBase(name))), this::link).stream()
@@ -80,14 +84,18 @@ public final class UnkeptErasures {
                 .filter(chain -> !described.contains(chain.attempt())), this::erasuresIn).forEach(found::addAll);
         kept.forEach(each -> found.remove(each.removal()));
         List<Removal> lacked = found.stream().filter(erasure -> !copy.hides(erasure)).toList();
-        if (lacked.isEmpty()) {
-            return unreadable.isEmpty() ? "" : "the removals of " + unreadable.getFirst() + " cannot be read";
+        List<String> doubts = new ArrayList<>();
+        if (!unreadable.isEmpty()) {
+            doubts.add("the removals of " + unreadable.getFirst() + " cannot be read");
         }
-        return "the store shows erasures that the copy lacks and that cannot be kept, of "
-                + lacked.stream().limit(MOST_NAMED).map(each -> "stream " + each.name() + " of " + each.tenant())
-                        .collect(Collectors.joining(", "))
-                + (lacked.size() > MOST_NAMED ? " and " + (lacked.size() - MOST_NAMED) + " more" : "")
-                + " (a stream that you erase again no longer counts)";
+        if (!lacked.isEmpty()) {
+            doubts.add("the store shows erasures that the copy lacks and that cannot be kept, of "
+                    + lacked.stream().limit(mostNamed).map(each -> "stream " + each.name() + " of " + each.tenant())
+                            .collect(Collectors.joining(", "))
+                    + (lacked.size() > mostNamed ? " and " + (lacked.size() - mostNamed) + " more" : "")
+                    + " (a stream that you erase again no longer counts)");
+        }
+        return String.join(", and ", doubts);
     }
 
     private Optional<Link> link(Hash digest) {
@@ -122,7 +130,7 @@ public final class UnkeptErasures {
             return List.of();
         }
         List<Removal> erasures = Strays.unlessDamaged(() -> before == null
-                ? later.erasures(objects.base(link.digest), 0)
+                ? later.erasures(objects.base(link.digest), 0, _ -> unreadable.add(objects.baseName(link.digest)))
                 : erasuresAmong(VolumeContents.links(objects, objects.base(link.digest))));
         if (erasures == null) {
             unreadable.add(objects.baseName(link.digest));

@@ -209,6 +209,23 @@ class KeptErasuresTest {
         });
     }
 
+    @Test
+    void oneThatCannotBeReadIsADoubtAndHidesNoOther() {
+        Archiving.playArchived((s, _) -> {
+            Removing r = new Removing(s);
+            long commit = s.committed(s.a);
+            List<String> added = erase(s, r);
+            r.erase("sound");
+            s.endChecks();
+            s.endsDown();
+            lose(s, added, Archiving.VOLUME + "$");
+            LaterErasures.Found found = search(s, s.world.archive.faultless(), 1)
+                    .after(log(RecoveryRecord.NONE, commit));
+            assertEquals(List.of("sound"), found.removals().stream().map(kept -> kept.removal().name()).toList());
+            assertTrue(found.damage().contains("the archive has no"), found.damage());
+        });
+    }
+
     /** The store and the disks are then those of a cluster that never had it. */
     @Test
     void oneOfWhichTheStoreHasLostEverythingIsMissed() {

@@ -191,10 +191,14 @@ class PurgeRecordsTest {
 
     @Test
     void anOldDiskWritesNothingBackThoughTheStoreHasLostTheMark() {
-        playErased(s -> PurgesTest.assertThatAnOldDiskWritesNothingBack(s, () -> {
-            assertNotNull(purge(s, STEADILY));
-            Archiving.objects(s).keySet().removeIf(name -> name.contains("/begun/"));
-        }));
+        playKeeping((s, archivist) -> {
+            markAndArchive(s, archivist);
+            PurgesTest.assertThatAnOldDiskWritesNothingBack(s, () -> {
+                new Removing(s).erase(Stage.STREAM);
+                assertNotNull(purge(s, STEADILY));
+                Archiving.objects(s).keySet().removeIf(name -> name.contains("/begun/"));
+            });
+        });
     }
 
     /** Only the leader and the removed node have signed the base, and no log takes an entry that lacks its events. */
