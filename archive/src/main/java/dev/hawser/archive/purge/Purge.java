@@ -240,7 +240,7 @@ public final class Purge {
             }
             if (swept > 0 || doubtful.contains(shard) || !plan.strays.mayBeLostHistory()) {
                 requireConsent(plan.strays, newest, shard);
-                plan.requireNothingToRepair(!nodesLeft.isEmpty());
+                plan.requireNothingToRepair(!nodesLeft.isEmpty(), drops != Drops.NOTHING);
                 commit(start, shard, plan.begun(start.place));
                 plans.put(shard, plan);
             }

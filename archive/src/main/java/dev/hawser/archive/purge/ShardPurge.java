@@ -146,28 +146,33 @@ public final class ShardPurge {
         /**
          * Once it has begun, no node writes any of its volumes again. A table follows from its volume, and a volume from a log that a
          * node has yet to trim.
+         *
+         * @param givesUpTables for one that no node can make, as when a table that it merged is lost too
          */
-        void requireNothingToRepair(boolean anyHasALog) {
+        void requireNothingToRepair(boolean anyHasALog, boolean givesUpTables) {
             long recorded = newest.rulings().purgedThrough(PurgeRecord.Stage.BEGUN);
             long reached = recorded > 0
                     ? recorded
                     : PurgeMarks.begun(objects).mapToLong(PurgeMarks.Mark::through).findFirst().orElse(0);
+            List<ObjectId> lost = plan.objectsAfter(reached)
+                    .filter(object -> !listed.has(objects.name(object))
+                            && !Inventory.gives(objects, objects.name(object)))
+                    .toList();
+            if (anyHasALog && !lost.isEmpty()) {
+                throw notYet("the archive has no " + objects.name(lost.getFirst()),
+                        "A node that does not answer may have its events, so start or remove that first");
+            }
             Stream.concat(newest.index().stream(),
                     Stream.ofNullable(plan.swept()).flatMap(base -> base.index().stream()))
-                    .filter(table -> table.lastIndex() > reached && table.lastIndex() <= through).distinct()
-                    .forEach(table -> Fetch.unlessDamaged(() -> Fetch.patiently(() -> {
+                    .filter(table -> !givesUpTables && table.lastIndex() > reached && table.lastIndex() <= through
+                            && lost.stream().noneMatch(object -> object.attempt() == table.root().object().attempt()))
+                    .distinct().forEach(table -> Fetch.unlessDamaged(() -> Fetch.patiently(() -> {
                         read(table);
                         return table;
                     }), damage -> {
                         throw notYet(damage, "Put it back; or delete what is left of it, and read the shard's feed,"
-                                + " so that a node makes it again");
+                                + " so that a node makes it again. If none can, --drop-lost-history goes on without it");
                     }));
-            plan.objectsAfter(anyHasALog ? reached : through).map(objects::name)
-                    .filter(name -> !listed.has(name) && !Inventory.gives(objects, name)).findFirst()
-                    .ifPresent(name -> {
-                        throw notYet("the archive has no " + name,
-                                "A node that does not answer may have its events, so start or remove that first");
-                    });
         }
 
         private static StoreException notYet(String damage, String advice) {

@@ -61,7 +61,7 @@ public final class ArchivePurge extends AdminCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600", description = "Stop after waiting this long for any one step of the nodes (default: ${DEFAULT-VALUE}). Their work goes on.")
     private int seconds;
 
-    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up, and the events of lost tenants. They cannot be purged in part, so this is refused while a tenant in them has a hold.")
+    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up, and the events of lost tenants. They cannot be purged in part, so this is refused while a tenant in them has a hold. It also goes on without a lost table of the index.")
     private boolean dropsLostHistory;
 
     @Option(names = "--end-lost-holds", description = "With --drop-lost-history: also end the holds of a tenant that a recovery lost, and that was created again. This takes the authority file.")

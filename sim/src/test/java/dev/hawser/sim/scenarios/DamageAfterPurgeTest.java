@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Event;
 import dev.hawser.api.Request;
+import dev.hawser.archive.purge.Purge;
 import dev.hawser.directory.Build;
 import dev.hawser.engine.archive.Archiver;
 import dev.hawser.protocol.archive.Base;
@@ -26,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** No node can make a purged volume again, so the loss of its tables must not stop the next ones. */
 class DamageAfterPurgeTest {
@@ -117,8 +120,31 @@ class DamageAfterPurgeTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"NOTHING", "LOST_HISTORY"})
+    void butItDoesIfThatCannotBeMadeOrIsGivenUp(Purge.Drops drops) {
+        Archiving.play(s -> {
+            IntStream.range(0, 3).forEach(_ -> Archiving.trimAll(s, 40));
+            new Removing(s).erase("other");
+            PurgeRecordsTest.purge(s, drops, (_, step) -> {
+                if (step.equals("settle")) {
+                    List<Table> tables = s.a.boot().store().trims().base(0).base().index();
+                    s.assume(tables.size() > 1);
+                    ObjectId table = tables.getFirst().root().object();
+                    s.endChecks();
+                    s.endsDown();
+                    Archiving.objects(s).remove(objects(s).name(table));
+                    if (drops == Purge.Drops.NOTHING) {
+                        Archiving.objects(s).remove(objects(s).name(new ObjectId(table.attempt(), 0)));
+                    }
+                }
+            });
+            assertTrue(PurgeRecordsTest.progress(s).begun() > 0);
+        });
+    }
+
     @Test
-    void norWhileAnObjectIsLostThatASilentNodeMayHave() {
+    void itWaitsWhileAnObjectIsLostThatASilentNodeMayHave() {
         Archiving.playArchived((s, _) -> {
             Machine silent = Archiving.followers(s).getFirst();
             String bodies = objects(s).name(new ObjectId(flush(s, Archiver.Depth.EVENTS).attempt(), 1));
