@@ -36,5 +36,5 @@
   | Wait for an operator after every total restart | It ends a promise. |
 
   The proof also covers a move by an earlier release, and a wrong `--old-place-gone`. It does not cover an old place that is down at the move and returns after every node has stopped trying:
-  by a second move, or below level 5 by a restart. The directory holds one old place, and only from level 5, so that would need a new record. `archive set` has warned in both.
+  by a second move (`PutBackTest.andThoughItWasDownUntilASecondMove`, an expected failure), or below level 5 by a restart. The directory holds one old place, and only from level 5, so that would need a new record. `archive set` has warned in both.
 - **Beside it.** `--without-archive` at a place that the archive had left skipped even the purges, erasures and holds from before the move. Those are now heeded (`PutBackOrdersTest.aCopyOfAPlaceThatWasLeftInItsTurnIsRefusedToo`).

@@ -9,6 +9,7 @@
 ## Why no fix exists
 
 Two things are wanted of a recovery: it keeps each acknowledged event that a surviving disk has, and it stores no append that was refused for certain. No rule gives both.
+A second reader, a model, has checked this for an archive that has nothing of the later term.
 
 A shard has members A, B and C. A leads, syncs append X, hears nothing more, and dies. The client retries X at the next leader. B and C then lose their disks, before anything more is archived.
 

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Some erasures and expiries that a shard must make again. A recovery puts them in the data folder, and a restore in the bundle. */
 public record KeptRemovalsFile(int shard, List<KeptRemoval> removals) {
-    private static final String PREFIX = "required-erasures-";
+    static final String PREFIX = "required-erasures-";
     public static final String GLOB = PREFIX + "[0-9a-f]".repeat(64);
 
     public static KeptRemovalsFile decode(byte[] encoded) {

@@ -24,6 +24,9 @@ public final class NodeFiles {
                 bundle.started(), bundle.starts(), bundle.fingerprint(),
                 bundle.firstOrder(), bundle.seed(), bundle.archiveCredentials(), bundle.formerArchiveCredentials(),
                 bundle.folder().resolve("node.log")));
+        filesIn(bundle.folder()).stream()
+                .filter(file -> String.valueOf(file.getFileName()).startsWith(KeptRemovalsFile.PREFIX))
+                .forEach(own::add);
         own.addAll(filesIn(bundle.keys()));
         own.addAll(filesIn(config.data()));
         own.addAll(List.of(bundle.keys(), config.data(), bundle.folder()));

@@ -286,6 +286,27 @@ class PutBackTest {
         });
     }
 
+    /** No proof covers this one: the directory holds only the last of the old places. */
+    @Test
+    void andThoughItWasDownUntilASecondMove() {
+        Archiving.playArchived((s, _) -> {
+            Runnable putBack = copy(s, true);
+            s.world.archive.set(FaultyStore.Fault.DOWN, 1);
+            moveAndCertify(s);
+            ArchiveLocation last = ArchiveLocation.folder("/last");
+            MemoryStore third = new MemoryStore();
+            third.objects().putAll(Archiving.objects(s));
+            s.world.otherArchives.put(last, third);
+            s.operator.order(new Change.SetArchive(last));
+            s.run(5 * SECOND);
+            s.world.archive.heal();
+            s.run(70 * SECOND);
+            putBack.run();
+            KnownBug.shows("it goes on", () -> assertWaits(s, 0));
+            s.endsDown();
+        });
+    }
+
     @Test
     void aKnownCopyTakesNoAnswerFromAPeerThatHasOnlyTheOperatorsWord() {
         Archiving.playArchived((s, archivist) -> {
