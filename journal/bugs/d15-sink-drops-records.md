@@ -38,4 +38,4 @@ gets the same calls whether its topic stayed or was made again.
 - **Open** (`RemadeTopicsIT.aReplayAfterALostClaimStoresALaterTopicTwice`). The same, if no task knows the verdict: the offsets were reset first, the verdict was never committed, or records choose their tenant and the task has restarted. So too in a tenant that is frozen then.
   A claim on each stream's shard would close it, but a key delimiter puts all reserved names on one shard, so it needs a new rule of placement. Asking for each record's other id first would too, but that id does not rise, so the sink would need the archive for every record.
 - **A topic with no claim.** A topic now claims its name when a task gets it, if the settings name the tenant (`RemadeTopicsIT.aTopicClaimsItsNameBeforeItsFirstRecord`). One that is made again still needs `hawser.topic.generations` below level 5,
-  before its first record for a tenant that records choose, or after a restore that lost the claim. No fix exists if it was made again before this plugin first ran, since nothing that an earlier release stored names its topic's id.
+  before its first record for a tenant that records choose (which that test expects), or after a restore that lost the claim. No fix exists if it was made again before this plugin first ran, since nothing that an earlier release stored names its topic's id.

@@ -6,3 +6,5 @@
 - **Fix.** The lengths are 0 unless the credential has a tenant on the shard. A refusal would have stopped sinks whose records choose among a few tenants, since they ask every shard.
 - **Test.** `ImportAndListTest.aKeyLearnsTheLengthOnlyOfItsOwnTenantsShards`.
 - **Cost.** A look-up of the credential's tenants for each such question. A tenant still learns its own shards' lengths, as it does from its tokens.
+- **What a tester broke.** A sink that had been given a key for fewer tenants took those zeros for a put-back after the next restart of all nodes. It now passes over a shard to which it cannot write
+  (`WriteMarksTest.aKeyThatHasNoTenantOnAShardDoesNotWaitForIt`).

@@ -48,10 +48,16 @@ export async function sendOne(cluster: Cluster, tenant: string, item: Item, earl
   } catch (error) {
     const inDoubt = error instanceof OutcomeUnknownError;
     const refusal = inDoubt ? error.cause : error;
-    if (!(refusal instanceof OtherHistoryError) || !item.guard || item.guard.fixed) throw error;
-    item.guard.history = refusal.history;
+    if (!follows(item, refusal)) throw error;
     return sendOne(cluster, tenant, item, { began, inDoubt });
   }
+}
+
+/** Gives the item the history that a refusal names, if it may go on in that. */
+function follows({ guard }: Item, refusal: unknown): boolean {
+  if (!(refusal instanceof OtherHistoryError) || !guard || guard.fixed) return false;
+  guard.history = refusal.history;
+  return true;
 }
 
 function sendInItsHistory(cluster: Cluster, tenant: string, item: Item, earlier?: EarlierTry): Promise<Appended> {
@@ -72,17 +78,24 @@ function sendInItsHistory(cluster: Cluster, tenant: string, item: Item, earlier?
  * Sends a batch, and returns each item's outcome. One that has not succeeded goes on as a call of its own, with the
  * batch's deadline, once those before it on its stream have. This fails only if the whole batch does.
  */
-export async function sendBatch(cluster: Cluster, tenant: string, items: Item[]): Promise<Promise<Appended>[]> {
-  const began = performance.now();
+export async function sendBatch(
+  cluster: Cluster,
+  tenant: string,
+  items: Item[],
+  earlier?: EarlierTry,
+): Promise<Promise<Appended>[]> {
+  const began = earlier?.began ?? performance.now();
   const reply = await cluster.call({
     method: 'POST',
     path: `${tenantPath(tenant)}/batch`,
     body: bodyOf(items),
     appendsTo: tenant,
     history: items[0]?.guard?.history,
+    earlier,
   });
   const { results } = JSON.parse(reply.body as string) as { results: (Result | undefined)[] };
   const open = new Map<string, Promise<Appended>>();
+  const sendAgain = regrouping(cluster, tenant, { began, inDoubt: reply.inDoubt });
   return items.map((item, place) => {
     const result = results[place];
     if (result && result.status < 300) {
@@ -97,10 +110,27 @@ export async function sendBatch(cluster: Cluster, tenant: string, items: Item[])
           () => sendOne(cluster, tenant, item, { began, inDoubt }),
           (cause: unknown) => Promise.reject(skipped(cause, inDoubt)),
         )
-      : sendOne(cluster, tenant, item, { began, inDoubt, refusal });
+      : follows(item, refusal)
+        ? sendAgain(item)
+        : sendOne(cluster, tenant, item, { began, inDoubt, refusal });
     open.set(item.stream, outcome);
     return outcome;
   });
+}
+
+/** Sends the items that it is given in one turn as one batch for each history. */
+function regrouping(cluster: Cluster, tenant: string, earlier: EarlierTry): (item: Item) => Promise<Appended> {
+  const batches = new Map<number | undefined, { items: Item[]; outcomes: Promise<Promise<Appended>[]> }>();
+  return async (item) => {
+    const items: Item[] = [];
+    const batch = batches.get(item.guard?.history) ?? {
+      items,
+      outcomes: Promise.resolve().then(() => sendBatch(cluster, tenant, items, earlier)),
+    };
+    batches.set(item.guard?.history, batch);
+    const place = batch.items.push(item) - 1;
+    return (await batch.outcomes)[place] as Promise<Appended>;
+  };
 }
 
 /** A version conflict does not: once the caller has stored those events anew, a late try finds a duplicate and goes on. */

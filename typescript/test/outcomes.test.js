@@ -397,7 +397,7 @@ test('appends learn the history of each shard from a refusal, and share batches 
     reply(status, only);
   });
   const tenant = (await clientOf(t, [node])).tenant('t');
-  for (const expected of ['177', '17']) {
+  for (const expected of ['17', '17']) {
     const results = await Promise.all([...'abcd'].map((stream) => tenant.append(stream, EVENT)));
     assert.deepEqual(results, Array(4).fill(SAVED));
     const histories = node.requests.splice(0).map(({ history }) => history);

@@ -87,14 +87,14 @@ public final class HistoryGuard {
 
     /**
      * Takes over the {@link #reliances} of other guards. The future fails as a write would, if a shard has been put back to before one.
-     * It passes over those of another history, which {@link #recovered} shows.
+     * It passes over those of another history, which {@link #recovered} shows, and those of a shard that tells this key no length, since it cannot write there.
      */
     public CompletableFuture<Void> relyOn(List<Reliance> earlier) {
         return inTurns(earlier,
                 each -> extend(each) ? CompletableFuture.completedFuture(0) : guardNow(each.shard()).thenAccept(now -> {
                     if (!now.guards()) {
                         throw HawserException.of(BELOW_THE_LEVEL);
-                    } else if (!extend(each)) {
+                    } else if (now.last().through() > 0 && !extend(each)) {
                         WrittenParts.requireKept(each.shard(), each.part(), now);
                     }
                 }));

@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -105,25 +106,34 @@ class RemadeTopicsIT extends SinkRig {
     }
 
     /** An earlier release stored the first topic's record, and this one gets none of that topic. */
-    @Test
-    void aTopicClaimsItsNameBeforeItsFirstRecord() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTopicClaimsItsNameBeforeItsFirstRecord(boolean tenantIsNamed) throws Throwable {
         sendRequests("same");
         runSink(1);
         Event old = hawser.events(name).getFirst().event();
         String idle = name + "-idle";
         hawser.createTenant(idle, 1);
         hawser.client.append(idle, "a", List.of(old));
-        String[] upgraded = {"hawser.tenant=" + idle, "hawser.profile.file=" + hawser.profile(idle)};
+        String[] upgraded = {"hawser.tenant=" + (tenantIsNamed ? idle : "{topic}-idle"),
+                "hawser.profile.file=" + hawser.profile(idle)};
         runSink(1, upgraded);
-        eventually(
-                () -> assertEquals(1, hawser.client.read(idle, Limits.CLAIMS, ReadOptions.forward()).events().size()));
+        if (tenantIsNamed) {
+            eventually(() -> assertEquals(1,
+                    hawser.client.read(idle, Limits.CLAIMS, ReadOptions.forward()).events().size()));
+        }
 
         resetOffsets();
         broker.admin.deleteTopics(List.of(name)).all().get();
         broker.createTopic(name, 1);
         sendRequests("same");
         runSink(1, upgraded);
-        assertEquals(List.of("100", "100"), hawser.data(idle));
+        Executable storedBoth = () -> assertEquals(List.of("100", "100"), hawser.data(idle));
+        if (tenantIsNamed) {
+            storedBoth.execute();
+        } else {
+            KnownBug.shows("expected: <[100, 100]> but was: <[100]>", storedBoth);
+        }
     }
 
     @Test

@@ -71,6 +71,14 @@ class WriteMarksTest {
     }
 
     @Test
+    void aKeyThatHasNoTenantOnAShardDoesNotWaitForIt() {
+        clear();
+        now = new Reply.History(FIRST, FIRST, true, List.of(new Part(FIRST, 0), new Part(-5, 0)));
+        restartTask("sink");
+        assertTrue(marks.allow(clear()));
+    }
+
+    @Test
     void aPutBackToBeforeTheUpgradeIsNoAllClear() {
         clear();
         now = new Reply.History(FIRST, FIRST, false);
