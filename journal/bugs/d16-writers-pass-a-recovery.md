@@ -42,12 +42,13 @@
 - **Tests.** `PutBackIT`, whose expected failure this was, and `WriteMarksTest`.
 - **Cost.** About 8 characters for each shard in each offset's note. Where those have no room, the note has a digest, and a task that starts after a restart of all of a shard's members needs an operator. So does one that starts after 16.
   A task that gets a partition after such a restart waits for those shards' answers.
+  A model tester showed that on 700 shards: one task's restart during a restart of all nodes failed every task. That was kept, since going on would pass a put-back. Noting only the shards that were written to would spare sinks with few tenants, and was not tried.
 - **Rejected.** The marks in a reserved stream, which a credential that only writes cannot read. Marks of only the latest shards, which would pass a put-back of the others.
 
 **A source without transactions** was never told. It trusted its cursor once it had caught up, and the later recovery kept all that the cursor had passed.
 
 - **Fix.** It no longer does. Any recovery stops it, as it does the sink, unless it accepts losses (`PutBackIT`).
-- **Cost.** A recovery that lost nothing stops a running source too.
+- **Cost.** A recovery that lost nothing stops a running source too. So does `cluster upgrade` to level 5, on a cluster that was ever restored or recovered.
 - **What remains** is that it copies new events until the command has run (`PutBackIT` expects that). Nothing is skipped. No fix keeps it running through a power cut. Take two runs, in which all nodes and the worker stop at the same offset. In one, the task had copied
   one more event, and a put-back loses that. In the other there was none, and the nodes only restart. The new task gets the same offset, and the same answers from Hawser. It cannot read the topic, and Connect stores an offset only after a record, so no task can
   note beforehand how far it will go. To stop in the first run it must stop in the second, where KC6 has it wait and go on.
