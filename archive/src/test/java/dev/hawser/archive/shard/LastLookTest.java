@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.LastLook;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.Shredder;
@@ -14,6 +15,7 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.archive.volume.Volume;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
+import dev.hawser.testkit.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -253,6 +255,24 @@ class LastLookTest {
         assertNotNull(objection());
         removing.purge();
         assertNull(objection());
+        removing.assertPurged();
+    }
+
+    /** It is hidden from nodes as by a delete marker, and only a purge may list versions. */
+    @Test
+    void anOldVersionThatABucketKeepsIsNotCalledGone() {
+        removing.erase(1, "s5");
+        Map<String, byte[]> backup = new HashMap<>(removing.stored);
+        removing.purge();
+        backup.keySet().removeAll(removing.stored.keySet());
+        removing.stored.putAll(backup);
+        assertNotEquals(Set.of(), removing.leftOver());
+        ShardObjects ofNodes = new ShardObjects(
+                new FaultyStore(shard.memory, shard.random, _ -> {}).hide(backup::containsKey),
+                shard.objects.cluster(), shard.objects.shard());
+        KnownBug.shows("it is called gone",
+                () -> assertNotNull(LastLook.objection(ofNodes, removing.gone), "it is called gone"));
+        removing.purge();
         removing.assertPurged();
     }
 
