@@ -2,6 +2,9 @@
 
 - **Found by.** A model tester, whose part was the operator's tools.
 - **How it showed.** `purge --drop-lost-history` was paused before its first deletion, and `hold add` exited with 0. The purge then deleted that tenant's lost history.
-- **Cause.** The purge asks for holds just before it deletes, and nothing can call back a deletion that it has sent.
-- **Not mended.** The drop takes effect at that last look, as an erasure does at its commit, and a hold saves nothing that was removed before it. The manual now says so.
+- **Cause.** The purge asked for holds once for each shard, some steps before its first deletion.
+- **Fix.** It asks before each object of a lost history, and stops at a new hold that may cover it.
+- **Test.** `PurgeRecordsTest.aHoldStopsADropThatIsUnderWay`; planted as `drop-asks-for-holds-once`.
+- **Cost.** One listing of the directory's rules for each such object. What a stopped drop leaves may be events without their chain.
+- **Left.** Nothing can call back the one deletion that follows the last question (the same test's expected failure).
   `hold add` could wait for the drop, but no record says that a purge is dropping, or that it has died.

@@ -20,6 +20,7 @@ import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Rulings;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -258,8 +259,13 @@ public final class Purge {
                 throw refusal("the archive does not show that the purge has begun");
             }
             requireConsent(plan.strays, begun, shard);
-            ShardPurge.Outcome outcome = plan.run(later, proofs::verifies,
-                    () -> site.begunThrough(shard), id);
+            Set<String> judged = new HashSet<>();
+            ShardPurge.Outcome outcome = plan.run(later, proofs::verifies, () -> site.begunThrough(shard), () -> {
+                // Judging a hold reads the lost history, so each is judged once.
+                if (plan.strays.mayBeLostHistory() && judged.addAll(site.heldTenants())) {
+                    requireConsent(plan.strays, begun, shard);
+                }
+            }, id);
             rewritten.addAndGet(outcome.rewritten());
             deleted.addAndGet(outcome.deleted());
             if (outcome.damage() != null) {

@@ -196,9 +196,11 @@ public final class ShardPurge {
          *
          * @param later a certified base that was cut after {@link #begun} was committed, or after the plan if the level has no records
          * @param begunThrough asks the shard's log anew each time
+         * @param beforeEachStray throws if a lost history may no longer be deleted
          * @param id that no other run has
          */
-        public Outcome run(Base later, BiPredicate<Seal, Hash> verifies, LongSupplier begunThrough, long id) {
+        public Outcome run(Base later, BiPredicate<Seal, Hash> verifies, LongSupplier begunThrough,
+                Runnable beforeEachStray, long id) {
             if (era(later) != era(newest) || !later.history().equals(newest.history())) {
                 throw new StoreException(StoreException.Kind.UNAVAILABLE,
                         "it has been recovered since the purge began");
@@ -218,7 +220,13 @@ public final class ShardPurge {
             List<String> deleted = Stream.concat(strayNames.stream(), oldTables.stream().map(objects::name).sorted())
                     .filter(present::has)
                     .toList();
-            deleted.forEach(name -> present.of(name).forEach(shredder::delete));
+            Set<String> strayed = Set.copyOf(strayNames);
+            for (String name : deleted) {
+                if (strayed.contains(name)) {
+                    beforeEachStray.run();
+                }
+                present.of(name).forEach(shredder::delete);
+            }
             listed.all().filter(copy -> isOldManifest(copy) || plan.isStrayMark(copy.name())).forEach(shredder::delete);
             String damage = plan.damage();
             for (PurgePlan.Target target : plan.targets(original -> isUnsettled(original, present))) {

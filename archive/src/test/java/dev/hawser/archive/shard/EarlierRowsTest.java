@@ -107,7 +107,7 @@ class EarlierRowsTest {
             if (plan == null) {
                 purge.plan(swept, swept.sweptThrough());
             } else {
-                plan.run(swept, (_, _) -> true, () -> 0, 1);
+                plan.run(swept, (_, _) -> true, () -> 0, () -> {}, 1);
             }
         });
         assertEquals(before, removing.stored.keySet());

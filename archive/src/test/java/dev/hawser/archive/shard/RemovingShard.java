@@ -108,7 +108,7 @@ final class RemovingShard {
                 return new Result(0, true, null);
             }
             begun = Math.max(begun, swept.sweptThrough());
-            ShardPurge.Outcome outcome = plan.run(swept, (_, _) -> true, () -> begun, ++runs);
+            ShardPurge.Outcome outcome = plan.run(swept, (_, _) -> true, () -> begun, () -> {}, ++runs);
             gone = outcome.damage() == null ? plan.gone(Hash.ZERO) : null;
             return new Result(outcome.rewritten(), false, outcome.damage());
         };

@@ -5,6 +5,7 @@ import static dev.hawser.sim.scenarios.WipesTest.markAndArchive;
 import static dev.hawser.sim.scenarios.WipesTest.markedObjects;
 import static dev.hawser.sim.scenarios.WipesTest.objects;
 import static dev.hawser.sim.world.Scheduler.SECOND;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -47,6 +48,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -276,6 +278,37 @@ class PurgeRecordsTest {
             assertNull(purge(s, Purge.Drops.LOST_HISTORY, STEADILY));
             assertEquals(List.of(), markedObjects(s));
             assertNull(purge(s, STEADILY));
+        });
+    }
+
+    /** A deletion that is on its way cannot be called back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldStopsADropThatIsUnderWay(boolean isAtTheLastEvents) {
+        playKeeping((s, archivist) -> {
+            loseAnErasure(s, archivist);
+            List<String> lost = markedObjects(s);
+            AtomicBoolean isPaused = new AtomicBoolean();
+            AtomicBoolean goesOn = new AtomicBoolean();
+            PurgeCommand drop = new PurgeCommand(s.world, true, (command, step) -> {
+                while (step.startsWith(isAtTheLastEvents ? "delete " + lost.getLast() : "delete ") && !goesOn.get()) {
+                    isPaused.set(true);
+                    command.sleep(SECOND);
+                }
+            }, () -> {});
+            s.within(120 * SECOND, "it is about to delete", isPaused::get);
+            List<String> held = markedObjects(s);
+            assertNull(new Removing(s).order(new Change.PlaceHold(Stage.TENANT, new Id128(1, 2), "")));
+            goesOn.set(true);
+            s.within(120 * SECOND, "it ends", drop::hasEnded);
+
+            Executable allStay = () -> assertEquals(held, markedObjects(s), "held objects");
+            if (isAtTheLastEvents) {
+                KnownBug.shows("held objects", allStay);
+            } else {
+                assertDoesNotThrow(allStay);
+                assertTrue(String.valueOf(drop.trouble()).contains("there is a hold"), drop::trouble);
+            }
         });
     }
 

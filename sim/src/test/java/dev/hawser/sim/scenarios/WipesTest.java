@@ -235,7 +235,7 @@ class WipesTest {
 
     /** The store's steps alone, with no record. Returns the damage, or null. */
     static String purge(ShardPurge listed, Base newest) {
-        return listed.plan(newest, newest.sweptThrough()).run(newest, (_, _) -> true, () -> 0, 1).damage();
+        return listed.plan(newest, newest.sweptThrough()).run(newest, (_, _) -> true, () -> 0, () -> {}, 1).damage();
     }
 
     static Base flush(Stage s, Archiver.Depth depth) {
