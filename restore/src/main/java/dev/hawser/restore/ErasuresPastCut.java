@@ -28,15 +28,17 @@ public record ErasuresPastCut(int shard, List<KeptRemoval> kept, String unkept) 
     static ErasuresPastCut of(Cut cut, ShardCertificates certificates, ArchivedDirectory archived, List<Catalog> eras) {
         Cut.Certified certified = cut.certified();
         long end = cut.end().index();
+        // An earlier recovery or restore may have been lost before the erasures that it kept were archived.
+        LogPosition served = certified == null ? cut.end() : certificates.served(certified.base());
+        ChosenLog chosen = new ChosenLog(certified == null ? RecoveryRecord.NONE : certified.base().history(), end, end,
+                served.index());
         if (cut.damage() == null && cut.forks().isEmpty()
-                && eras.stream().noneMatch(era -> mayGoPast(cut, era, archived.catalog()))) {
+                && chosen.history().forks().stream().allMatch(fork -> fork.from().index() < served.index())
+                && eras.stream().noneMatch(era -> mayGoPast(cut.shard(), served, era, archived))) {
             return new ErasuresPastCut(cut.shard(), List.of(), "");
         }
-        ChosenLog chosen = new ChosenLog(certified == null ? RecoveryRecord.NONE : certified.base().history(), end, end,
-                end);
-        // An earlier restore's kept erasures may be nowhere else yet.
         LaterErasures later = new LaterErasures(certificates.objects, certificates.gate, new Eras(archived.directory()
-                .eras().all().stream().filter(era -> era.term() <= cut.end().term()).toList()), AT_ONCE);
+                .eras().all().stream().filter(era -> era.term() <= served.term()).toList()), AT_ONCE);
         // Another cluster's branch, or a thief's, must erase nothing here.
         boolean isBelieved = !cut.hasNamesake() && certificates.knowsNoMoreRetirements();
         List<String> damage = new ArrayList<>();
@@ -50,9 +52,10 @@ public record ErasuresPastCut(int shard, List<KeptRemoval> kept, String unkept) 
                 unkept == null ? "its later erasures cannot be read: " + damage.getFirst() : unkept);
     }
 
-    private static boolean mayGoPast(Cut cut, Catalog era, Catalog own) {
-        return era.era() > own.era() || (era.era() < own.era() && cut.end().term() < own.era()
-                && Listing.of(era, cut.shard()).newest() > cut.end().index());
+    private static boolean mayGoPast(int shard, LogPosition served, Catalog era, ArchivedDirectory archived) {
+        long own = archived.catalog().era();
+        return era.era() > own || (era.era() < own && served.term() < own
+                && archived.directory().eras().loser(shard, era.era(), Listing.of(era, shard).newest()) != null);
     }
 
     private record Copy(Cut cut, ShardCertificates certificates, Directory directory) implements UnkeptErasures.Copy {

@@ -7,6 +7,7 @@ import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.PageReader;
 import dev.hawser.archive.pages.ShardObjects;
+import dev.hawser.archive.purge.ChosenLog;
 import dev.hawser.archive.purge.LastPurge;
 import dev.hawser.archive.shard.ArchivedLog;
 import dev.hawser.archive.store.ObjectStore;
@@ -191,6 +192,29 @@ final class ShardCertificates {
                         .mapToObj(log(base)::entry).filter(entry -> entry.body() instanceof EventsBody).findFirst()
                         .map(Entry::position).orElse(null)),
                 _ -> {});
+    }
+
+    /** See {@link ChosenLog#served}. It looks no further back than the first recovery or restore, nor past damage. */
+    LogPosition served(Base base) {
+        long first = LongStream.concat(base.history().forks().stream().mapToLong(fork -> fork.from().index()),
+                directory.eras().all().stream().mapToLong(era -> era.cut(shard).index())).min().orElse(Long.MAX_VALUE);
+        ArchivedLog log = log(base);
+        LogPosition served = base.end();
+        while (served.index() > first) {
+            long index = served.index();
+            LogPosition before = Fetch.unlessDamaged(() -> Fetch.<@Nullable LogPosition>patiently(
+                    () -> !ChosenLog.needsNoService(log.entry(index))
+                            ? null
+                            : index == 1
+                                    ? LogPosition.origin(directory.cluster(), shard)
+                                    : log.slot(index - 1).position()),
+                    _ -> {});
+            if (before == null) {
+                break;
+            }
+            served = before;
+        }
+        return served;
     }
 
     private ArchivedLog log(Base base) {

@@ -1,5 +1,9 @@
 package dev.hawser.archive.purge;
 
+import dev.hawser.protocol.log.ControlEntry;
+import dev.hawser.protocol.log.Entry;
+import dev.hawser.protocol.log.Removal;
+import dev.hawser.protocol.log.RulingEntry;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 
 /**
@@ -9,6 +13,12 @@ import dev.hawser.protocol.quorum.RecoveryRecord;
  * @param served it has no later entry that shows that its shard served anybody
  */
 public record ChosenLog(RecoveryRecord history, long commit, long last, long served) {
+    /** A shard that answers nobody still elects leaders, and makes the removals that it is to keep. */
+    public static boolean needsNoService(Entry entry) {
+        return entry.body() instanceof ControlEntry
+                || (entry.body() instanceof RulingEntry ruled && ruled.ruling() instanceof Removal);
+    }
+
     /**
      * Whether streams that another history erased may have been written or held here since. A history that has served nobody may not
      * have made the erasures that it was to keep.

@@ -77,6 +77,18 @@ final class ArchiveDuties {
         }
     }
 
+    /** A place that the archive has left may be half deleted, and must not stop what {@code --without-archive} allows. */
+    private <T> T heed(Function<RecoveryArchive, T> step, T nothing) {
+        try {
+            return require(step);
+        } catch (CliException failure) {
+            if (!storeIsSilent) {
+                throw failure;
+            }
+            return nothing;
+        }
+    }
+
     private static CliException storeIsDown(@Nullable String why) {
         return CliException.failed("the recovery must reach the archive first, and " + why
                 + ". Mend the store and run this again. Or add --without-archive: until `hawser archive flush` then succeeds,"
@@ -88,7 +100,7 @@ final class ArchiveDuties {
     }
 
     Map<Integer, Predicate<LogCopy>> purges(List<Integer> shards) {
-        return showsNothing() ? Map.of() : require(archive -> archive.purges(shards));
+        return showsNothing() ? Map.of() : heed(archive -> archive.purges(shards), Map.of());
     }
 
     Map<Integer, Long> ends(List<Integer> shards) {
@@ -105,7 +117,7 @@ final class ArchiveDuties {
     }
 
     LaterOrders laterOrders() {
-        return whyUnread() == null ? require(RecoveryArchive::laterOrders) : LaterOrders.NONE;
+        return whyUnread() == null ? heed(RecoveryArchive::laterOrders, LaterOrders.NONE) : LaterOrders.NONE;
     }
 
     private boolean hasEarlierRelease() {

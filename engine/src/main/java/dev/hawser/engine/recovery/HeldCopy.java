@@ -9,10 +9,8 @@ import dev.hawser.engine.history.History;
 import dev.hawser.engine.removals.ErasureKeeper;
 import dev.hawser.pools.Payer;
 import dev.hawser.protocol.ids.LogPosition;
-import dev.hawser.protocol.log.ControlEntry;
 import dev.hawser.protocol.log.Entry;
 import dev.hawser.protocol.log.Removal;
-import dev.hawser.protocol.log.RulingEntry;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
@@ -34,7 +32,7 @@ public record HeldCopy(Histories histories, Directory directory, int shard,
         return !ErasureKeeper.hasTenant(directory, erasure) || ask(history -> history.isErased(shard, erasure));
     }
 
-    /** See {@link ChosenLog#served}. A shard that answers nobody still elects leaders, and makes the removals that it is to keep. */
+    /** See {@link ChosenLog#served}. */
     public long served(LogCopy copy) {
         long index = copy.last().index();
         long firstFork = copy.madeIn().forks().stream().mapToLong(fork -> fork.from().index()).min().orElse(index);
@@ -47,8 +45,7 @@ public record HeldCopy(Histories histories, Directory directory, int shard,
     private boolean needsNoService(long index) {
         return ask(history -> {
             Entry entry = history.entry(shard, index);
-            return entry != null && (entry.body() instanceof ControlEntry
-                    || (entry.body() instanceof RulingEntry ruled && ruled.ruling() instanceof Removal));
+            return entry != null && ChosenLog.needsNoService(entry);
         });
     }
 

@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
+import dev.hawser.api.Retirements;
 import dev.hawser.api.StoredEvent;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.StoreGate;
@@ -31,6 +32,9 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.restore.CutFinder;
+import dev.hawser.restore.EraChoice;
+import dev.hawser.restore.HistoryChoice;
 import dev.hawser.sim.faults.Archivist;
 import dev.hawser.sim.faults.Salvager;
 import dev.hawser.sim.world.Machine;
@@ -354,6 +358,30 @@ class KeptErasuresTest {
             } else {
                 assertErased(s, List.of(s.a, s.b, s.c));
             }
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soDoesARestore(boolean hasServed) {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            r.erase(STREAM);
+            putBack.run();
+            Catalog catalog = new Catalog(s.world.archive, 0);
+            Salvager listless = new Salvager(s.world, s.operator, true, List.of());
+            assertNotNull(listless.recover(0, listless.inReach(), List.of(),
+                    record -> catalog.put(record, s.world.dice), _ -> true));
+            s.run(5 * SECOND);
+            if (hasServed) {
+                s.commit();
+            }
+            archivist.flushAll();
+            CutFinder finder = new CutFinder(EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE),
+                    Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
+            assertEquals(hasServed ? List.of() : List.of(STREAM), finder.erasuresPast(finder.find(0), List.of(catalog))
+                    .kept().stream().map(kept -> kept.removal().name()).toList());
         });
     }
 
