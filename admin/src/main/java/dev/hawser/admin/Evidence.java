@@ -166,9 +166,11 @@ public final class Evidence {
         SignedCommand order = draft.datedAt(draft.timeMillis() + present.aheadMillis());
         LogPosition seen = LatestOrders.canBeOvertaken(order) ? present.newest() : null;
         Attempt sender = command -> Optional.of(submit(command.id(), sign.apply(command)));
+        // The nodes already have an undated one, under its own id.
+        Attempt inTurn = draft.timeMillis() == 0 ? sender : OrderTurns.around(order, sender);
         for (int rounds = 1;; rounds++) {
             Outcome outcome = (seen == null
-                    ? untilInTime(order, OrderTurns.around(order, sender))
+                    ? untilInTime(order, inTurn)
                     : untilInTime(order.asOf(seen), sender)).orElseThrow();
             if (!Outcome.OUTDATED.equals(outcome.refusal()) || rounds == MOST_ROUNDS) {
                 return outcome;

@@ -8,8 +8,11 @@ import dev.hawser.admin.AdminClient;
 import dev.hawser.api.ErrorCode;
 import dev.hawser.api.Reply;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.records.Change;
 import dev.hawser.directory.records.Outcome;
+import dev.hawser.directory.records.SignedCommand;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -90,6 +93,10 @@ class LateCommandsTest {
                 admin.calls().order(late.get());
             }
             assertEquals("180d     all streams\n", old.ok("retention list kept").out());
+            try (Admin admin = Admin.connect(old.profile)) {
+                SignedCommand ofAPutBack = Admin.draft(List.of(new Change.DeleteTenant("kept"))).datedAt(0);
+                assertEquals(ofAPutBack.id(), admin.carryOut(ofAPutBack).order(), "the nodes have it under that id");
+            }
         }
     }
 
