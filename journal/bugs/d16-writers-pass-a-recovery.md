@@ -42,7 +42,7 @@
 - **Tests.** `PutBackIT`, whose expected failure this was, and `WriteMarksTest`.
 - **Cost.** About 8 characters for each shard in each offset's note. Where those have no room, the note has a digest, and a task that starts after a restart of all of a shard's members needs an operator. So does one that starts after 16.
   A task that gets a partition after such a restart waits for those shards' answers.
-  A model tester showed that on 700 shards: one task's restart during a restart of all nodes failed every task. That was kept, since going on would pass a put-back. Noting only the shards that were written to would spare sinks with few tenants, and was not tried.
+  A model tester showed that on 700 shards: one task's restart during a restart of all nodes failed every task. That is open (`WriteMarksTest.aTaskOfManyShardsBeginsAfterARestartThatLostNothingToo`), since going on would pass a put-back, and 4,096 lengths fit no note. Noting only the shards that were written to would spare sinks with few tenants, and was not tried.
 - **Rejected.** The marks in a reserved stream, which a credential that only writes cannot read. Marks of only the latest shards, which would pass a put-back of the others.
 
 **A source without transactions** was never told. It trusted its cursor once it had caught up, and the later recovery kept all that the cursor had passed.

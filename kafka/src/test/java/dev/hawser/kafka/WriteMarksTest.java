@@ -1,5 +1,6 @@
 package dev.hawser.kafka;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -10,6 +11,7 @@ import dev.hawser.api.Anchor;
 import dev.hawser.api.Reply;
 import dev.hawser.api.Reply.History.Part;
 import dev.hawser.client.HistoryGuard;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -87,14 +89,23 @@ class WriteMarksTest {
     }
 
     @Test
-    void aMarkOfTooManyShardsPassesOnlyWhileNoneHasRestarted() {
+    void aTaskOfManyShardsBeginsAfterARestartThatLostNothingToo() {
+        shards = 4096;
+        clear();
+        restartNodes(END);
+        restartTask("sink");
+        KnownBug.shows("too many shards or partitions", () -> assertDoesNotThrow(this::clear));
+    }
+
+    @Test
+    void aMarkOfTooManyShardsPassesNoPutBack() {
         shards = 4096;
         clear();
         assertTrue(committed().text().length() < 100);
         restartTask("sink");
         assertTrue(marks.allow(clear()));
         WriteMark mark = committed();
-        restartNodes(END);
+        restartNodes(END - 1);
         restartTask("sink");
         assertThrows(ConnectException.class, this::clear);
         assertEquals(mark, committed());
