@@ -12,26 +12,31 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Kind | Row | What is open | Cause, or the next step |
 |---|---|---|---|
 | Loss | D7 | With no archive, an older roster beside nodes added since (`CutOffNodesTest`)† | [A second reader checked the proof](d7-older-roster.md). |
-| Loss | D8, D13 | Whole bundles from before `archive set`†, or from before a move that left no sign, serve until the put-back's command notices (`PutBackTest`). | [The proof](old-place-and-old-era-pass-for-current.md) does not cover nodes that are lost in the move's first second, or that restart without the old server's keys. Those can be mended. |
-| Loss | D10 | Late orders below level 5 (`LateOrdersTest`) | [The proof](d10-late-order-ends-a-hold.md) holds for an earlier command, or a wrong clock. |
-| Loss | D16 | A connector that starts between a put-back and its command (`PutBackIT`) | [More](d16-writers-pass-a-recovery.md) |
-| Loss | D15 | The sink drops the identical record of a topic that was made again before it had a claim. A recovery that loses the claim has the replay stored twice (`SinkIT`). | [The proof](d15-sink-drops-records.md) holds only from before this plugin's first run. |
-| Leak | X1 | A member that forges a save can probe its own tenants' names on other shards (`PositionLagsTest`). | Closing it would blind the gauge to most filtered positions. |
-| Gone | G6 | Expired events return after a recovery, until expiry is resumed. A put-back that served by `--without-archive` and outgrew the archive loses its erasures. So does a recovery if the store has lost every certificate since, or its last two bases. | [More](g6-recovery-undoes-an-erasure.md) |
-| Wrong | J35 | The lag gauge misses distant shards of a filtered feed (`PositionLagsTest`). | [Asking would leak names](j35-lag-gauge-only-samples.md). |
-| Wrong | E11 | TypeScript's unknown append, where it remembers no success | A second reader broke the proof: plain HTTPS appends could carry `history`. |
+| Loss | D8, D13 | Whole bundles from before `archive set`†, or from before a move whose old place was down until the nodes were lost† or until a second move (`PutBackTest`). Below level 5, also until every node had restarted. | [The last two need a record](old-place-and-old-era-pass-for-current.md). |
+| Loss | D10 | Late orders below level 5, but for this release's orders about a tenant's rules (`LateOrdersTest`) | [The proof](d10-late-order-ends-a-hold.md) holds for an earlier command, or a wrong clock. |
+| Loss | new | [Most clocks stay fast](fast-clocks-expire-events.md), and events expire early (`WrongClocksTest`)†. | That looks the same as a suspension or an outage. A short jump is guarded. |
+| Loss | new | [A hold cannot call back the one deletion of a drop that is on its way](hold-during-a-drop.md) (`PurgeRecordsTest`). | The rest of the drop stops. |
+| Loss | D15 | The sink drops the identical record of a remade topic that had no claim. A lost claim that no task knows has the replay stored twice (`RemadeTopicsIT`). | [More](d15-sink-drops-records.md) |
+| Gone | G6 | A recovery misses an erasure whose volume and all later bases and certificates are lost†, and an expiry that was not archived (`KeptErasuresTest`). | [A second reader checked the proof](g6-erasures-that-no-certificate-shows.md). |
+| Gone | new | [A restore with a cut](restore-with-a-cut-undoes-an-erasure.md) only names the erasures that keys in force do not prove. A cut of the directory loses later deletions of tenants. | The deletions were not tried. |
+| Gone | new | [`erasure list` does not see a bucket's old versions](old-version-is-called-gone.md) of objects that were copied back (`LastLookTest`). | A purge does. |
+| Leak | X1 | A node that once held two shards can leave a forged position behind (`PositionLagsTest`). | [More](x1-lag-gauge-tells-stream-names.md) |
+| Wrong | D16 | A source without transactions copies new events between a put-back and its command (`PutBackIT`)†. | [A second reader checked the proof](d16-writers-pass-a-recovery.md). |
+| Wrong | E11 | TypeScript's unknown append, below level 5 or before a put-back's command | [More](e11-typescript-order-and-bytes.md) |
 | Wrong | E7 | An order's last entry can commit late (`RemovalOrdersTest`)†. | [A second reader checked the proof](e7-order-reported-as-failed-or-absent.md). |
-| Wrong | new | [A recovery stores a refused append](recovery-stores-a-refused-append.md) (`OverruledTailTest`). | No code was tried. Setting that tail aside would take acknowledged events with it. |
+| Wrong | new | [A recovery stores a refused append](recovery-stores-a-refused-append.md) (`OverruledTailTest`). | The proof† holds where the archive has nothing of the later term. No code was tried for the rest. |
 | Wrong | J21†, J28†, J30†, D16† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`); an HTTPS import that omits `history` | Second readers checked all but J28's. |
-| Wrong | J24, J25, J34, G1† | Only below level 5, or for what level 4 archived (`ShardPurgeTest`) | J25's rest was not tried. [The limits](../purge-records.md#limits) |
-| Security | J43, X2 | A drill that cannot reach the real archive by its first name; the command of `dd38d47e` beside a newer kind of key (`RuleCommandsTest`) | [More](j43-j45-what-the-limits-cover.md) |
+| Wrong | J24, J25, J34, G1† | Only below level 5, or for what level 4 archived (`ShardPurgeTest`) | [A try at J25](j25-swapped-keys-in-a-stub.md) failed an honest store's retries. [The limits](../purge-records.md#limits) |
+| Wrong | new | One lost history in 4,096 gives `bad_token`, and not `lost_in_restore`. An HTTPS import that passes `history` between tenants' keys can get a false 410 after a restart. | [The first](seeds-that-failed.md) needs a new cursor. The second was seen once. Both are refusals. |
+| Security | J43, X2 | A drill that cannot reach the real archive by its first name; the command of `dd38d47e` beside a newer kind of key (`RuleCommandsTest`); only the command checks `--end-lost-holds` | [More](j43-j45-what-the-limits-cover.md) |
+| Stall | D16 | **New with its fix:** a sink with over 100 to 256 shards stops if a task starts beside a restart of all of a shard's members (`WriteMarksTest`). Any idle writer stops after 16 (`FeedsAcrossHistoriesTest`). | The offset's note has no room for each shard. The fix stays, since the old bug was a loss. |
 | Stall | N6 | `frames-in-flight` passed 1 of 3 runs on 15 nodes. | [Every run](n6-frames-in-flight.md) |
 | Stall | N5 | `bench/hour` failed twice, at minutes 26 and 36. | The first cause is mended. [The second is CPU that grows with the archive](../the-hour.md). |
-| Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J72 over HTTPS, J74, J76 to J78, J80 to J83, J97; saves whose ids do not rise, in an outage; a shard that is full of 20,000 rules | Most were only read. J60, J61, J69, J80, J81 and J83 have no test. J54, J56, J58 and J62 would need a format. |
-| Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again. A leader that can list the store but not write keeps its shards. | Archiving and later purges go on. |
-| Stall | new | Of 2,574 new seeds on `2932ac70`, 8 fail on progress and none on safety: 730397; `--thief` 730032; `--thief --archive` 730327; `--erase --recover` 730008, 730013, 730033, 730035 and 730076. | None is traced, or was run on an earlier build. Founders that restart before their kept erasures are made can stall, which may be 730035. |
-| Stall | new | After a put-back the sink stops rightly, but its advised replay had not ended in 90 s. Sixteen clean restarts make an idle import report a put-back. | The first is not traced, so a loss is not ruled out. It may be that `hawser.history` must be set twice. |
-| Checks | Y3, Y4 | The simulator's seeds remove nodes by force, and forge no deltas or lapses. `Disasters` waives its check of erasures too widely. | [How to make it strict](replaced-tests.md#later-changes-to-recoveries) |
+| Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J72 over HTTPS, J74, J76 to J78, J80 to J83, J97; saves whose ids do not rise, in an outage; a shard that is full of 20,000 rules; a batch of 1,000 large repeats | No code was tried for most. The README names their tests. J54, J56, J58 and J62 would need a format. |
+| Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again (`DamageAfterPurgeTest`). [A lost base](lost-chain-blocks-later-erasures.md) can keep erasures from being gone. | No fix was tried. |
+| Stall | new | Founders that restart before their kept erasures are made need a second recovery. Emptied founders cannot be sent purged entries (`StalledRecoveriesTest`). | [About one seed in 300 of `--erase --recover` fails so](seeds-that-failed.md). The first needs a new message. |
+| Stall | new | Members whose trims are behind slow all of their leader's shards (`ArchivePaceTest`). Exports can fail beside frequent erasures. | |
+| Checks | Y3, Y4 | Only scripts check the last copies before a removal. No seed fails on a needless doubt of a recovery, or makes the restore that a refusal advises. | |
 
 ## Fixed
 
@@ -41,22 +46,27 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Removals | G2 to G10, J26, but for the above |
 | Security | X1 to X6 and J42, but for the above. [Stated limits and promises cover J44, J45 and the rest of J43](j43-j45-what-the-limits-cover.md). |
 | Wrong answers | E1 to E12, J24, J29, J31, J33 to J35, J105, but for the above |
-| Stalls and checks | N1, N2, N4, N5's archiving, trims and index, most of N3, J50, J63, J70, J71, J73, J72 in Java; Y1, Y2, Y5, Y6, most of Y3, J92, J95, J96, J99. A tester's copy of the rig caught Y7's planted fault. |
+| Stalls and checks | N1, N2, N4, N5's archiving, trims and index, most of N3, J50, J63, J70, J71, J73, J72 in Java; Y1, Y2, Y5, Y6, most of Y3 and Y4, J92, J95, J96, J99, J101. A tester's copy of the rig caught Y7's planted fault. |
 | New finds | Each has a file whose name begins with no row's. What testers broke in a fix is in that fix's file. |
 
-Of J101's two deleted plants, `old-log-undoes-a-purge` is the second. The first, a row that stays steady in a new role, still has no test.
+Four promises have changed. A page may end at 16 MiB (LM4), `usage` gets 503 until it has counted (RD11), and a save whose id does not rise can be refused in a store's outage (FD26). The lag of most filtered positions in a large cluster is only an upper bound, in a gauge of its own (ST9).
 
-Three promises have changed. A page may end at 16 MiB (LM4), `usage` gets 503 until it has counted (RD11), and a save whose id does not rise can be refused in a store's outage (FD26).
+## The last whole runs
+
+| Check | Build | Outcome |
+|---|---|---|
+| All 268 scripts, once each, with no variants | `42b89688` | 257 were right. Three could not fetch packages in a namespace, two had been given the wrong earlier release, and three needed [a new step](replaced-tests.md#from-42b89688-on): those eight were then right. [One was a bug](burst-outruns-the-pace.md), since fixed. Two of `sites` ran on full cores: one could not start, and `leader-keeps-shards-it-cannot-send` failed 661 appends. |
+| All 480 planted bugs | `42b89688` | [Eleven survived](planted-bugs-that-survived.md), and each is caught now. |
+| 1,000 new seeds in each of ten modes | `9598ec33` | Five of `--erase --recover` stalled, and none broke safety. [Three are fixed](seeds-that-failed.md). |
+| A tester's record against the promises | `42b89688`; `d1e1f500` | 313,284 calls through 98 faults, and 47,369 through 10, with no violation. One run on full cores took over 90 s to recover, which is not traced. |
+| A roll from `66bfdd3c` under load, with an archive | `42b89688`; after `9598ec33` | Six runs passed, beside purges, moves and kills, on a folder and on SeaweedFS, and back. |
 
 ## Gaps in the checks
 
-- **No tester has aimed at** the fixes of what the last three testers broke, the pace of appends on real full disks, or X1, X4 and X5.
-- **Not seen to fail without their fixes:** five of the purge's tests, some of the second fixes to orders, `aPutBackKeepsIt`, the later fixes to the sink and to guards, `checkSalt`, and `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys`.
-- **Scripts** ran once each, mostly without variants or controls. The whole set has not run on one build. On `6883bccf`, 73 of this list's ran in a row, and 71 were right. The other two, of G10 and X2, are right since.
-  On `0b5bcbb7`, 26 of D1 to D9 and their neighbours were right, and on `21af65cf` those of G1 and G4. The tester's script of a wide recovery gave no verdict after its fix. Four of G4 pass with `hidden`, two of G2 by a refusal, and the spool's whatever the spool holds, so they show little.
-  Of the 134 scripts of earlier releases, the first 107 by name ran on `39450d67`, and 103 were right. Two could not fetch their packages inside a namespace.
-  `restore-takes-revoked-copy` has a new step since, and `signup-retry-gets-anothers-key` needs one, as it now gets a definite 503.
-- `sim/plant` has run only for some new patches. The last 29 were all caught, three of them for a side effect.
+- **Testers still find bugs.** The last three with an hour made 25 finds, and three testers of the fixes made nine more, six of them caused by those fixes. Nobody has tested the fixes of those nine but their authors, except for two.
+- **Only read by testers:** the fixes to old manifests, misled logs, swept bases, failed syncs, clocks that jump, and old S3 keys. Nobody sent forged blocks to a real node.
+- **Not seen to fail without their fixes:** some of the second fixes to orders, three new tests of the connectors and TypeScript, the filters' walk, and `archive set`'s wait. A restore that names an earlier restore's erasures has no test.
+- **Scripts** ran mostly without their variants or controls. Four of G4 pass with `hidden`, and two of G2 by a refusal, so they show little.
 - `ReadersTest` has no put-back, and is not fully deterministic. The first purge's rewriting of an index, and the making of lost heads, have run only on small shards.
 - [The second readers](replaced-tests.md) list the checks that are still looser than they were.
 
@@ -90,7 +100,15 @@ None was timed, but for the table below.
 | G6 | A recovered shard is down until its erasures are made again. Each volume costs one more listing. |
 | G10 | While a stopwatch runs, an idle shard writes up to 300 entries, and then one an hour. |
 | J24 | A reader that accepts a loss gets the shard again if all members restarted within the lost part. Guarded writers have one write refused after each such restart. |
-| J35 | A survey of lag calls other nodes. A node can learn when any shard took an event. |
+| J35, X1 | A survey of lag calls other nodes. A node can learn when any shard took an event. With more nodes than replicas, most filtered positions have only an upper bound. |
+| D8, D13 | An old store that hangs holds up a node's archiving for 30 s after a move. During a move between S3 servers, the bundle holds the old keys. |
+| D10 | Below level 5, an order about a tenant's rules takes two round trips for each earlier one. |
+| D16 | About 8 characters a shard in each of the sink's offsets, and [a stop](#open-worst-first) where they do not fit. Any recovery stops a source without transactions. |
+| E11 | The leader checks each TypeScript append's history, and refuses a wrong guess once. |
+| G6 | A recovery reads every base of a shard while that is down, and refuses beside an erasure that it cannot keep. A restored shard answers 503 until it has made its kept erasures. |
+| Clocks | After a suspension, or when a slow clock is set right, expiry is late by up to a thirty-second of the age, or a day. |
+| Purges | Each reads the new part of the index once, and waits for repairs. A reader of server-sent events that is over 2 s behind reconnects. |
+| N5 | With an archive, a leader takes about 4% of its disk a second at most, or 64 MiB if that is more. While one node cannot use the store, each peer leaves an object of one byte a minute there. |
 
 `bench/run skewed:50000`, with `TMPDIR=/dev/shm MEASURE=6 SETUP=5 WARMUP=5`, ran three times in turn on 32 cores. It has no archive and no HTTPS, so it shows none of the costs above.
 
@@ -118,27 +136,30 @@ One more set compared `2ac0a3da`. The host kept the first run of `66bfdd3c` wait
 
 ## Untried leads
 
-Besides these, J106, J108 to J111 and many leads of the testers are untried.
+Besides these, J106, J108 to J111 and many of the first testers' leads are untried.
 
 **Copies, recoveries and restores**
 
-- A log that retired keys misled still drops its uncertified end. A start ignores `missedRuns` beside an old snapshot. A restore without both certificates and bases.
-- `--without-archive` at a place that the archive has left skips the check for purges. A profile whose key is newer than the copies cannot run a put-back.
-- Drains beside a damaged or absent store; `node address` beside an outage; an abandoned swap of addresses.
+- A profile whose key is newer than the copies cannot run a put-back. The search for unkept erasures may outlast its 10 minutes.
+- A drill passes if the real archive is not mounted on the operator's machine, and for about a second at a move's new place.
+- `--without-archive` with the store down can go on from a copy from before a purge. That shard may never archive again.
+- A move between two real S3 servers, or away from one that hangs.
 
 **Purges and orders**
 
-- A table that is damaged between the nodes' reading and a purge's `begun` stays damaged. After a purge beside a silent node with the only sound copy, that node cannot write the object again.
-- A purge's mark whose own base is lost stops the repair of that volume. A lost `acme` that is deleted beside a live `acme (lost)` shows as that tenant's gap in a feed of all.
-- A lost tenant that is created again under another name. A majority of fast clocks still expires events early, which a stopwatch that always ran could bound.
+- A purge's mark whose own base is lost stops the repair of that volume. While no purge is recorded, one forged mark turns off the wait for repairs.
+- Long purges on a timer may overtake each other for ever. `LastLook` may pass a dropped history with higher terms. The first purge at level 5 during a long merge.
+- A lost tenant that is created again under another name keeps its old events, since nothing ties the names.
 
 **Readers, clients and connectors**
 
 - If a dead worker's saves are lost with its events, nobody can be told. A program that loads a position itself, and then starts at the end, skips after that is lost.
-- `leave` after a lost joining; tickets across skewed clocks; a fenced save in a recovered tail. A `HistoryGuard` whose sender throws never answers.
-- A worker-wide `consumer.auto.offset.reset` is not seen by the sink. A tenant whose name Kafka refuses stops a source with `{tenant}`. `metadata_base64` in a printed event does not import.
-- With a stream erased every 1.2 s, 10 of 55 exports failed and asked to be run again.
+- Only read: `leave` after a lost joining, a fenced save in a recovered tail, two unknown `saveAsync` calls, and `metadata_base64` in a printed event, which does not import.
+- A tester once saw a group that was not told of a recovery, and did not trace it.
+- Connect commits no leader's epoch, so any sink skips part of a partition that is truncated and refilled while no task runs. Two prefetches from offset 0 at once could pass the sink's check for a remade topic.
+- A tenant whose name Kafka refuses stops a source with `{tenant}`. `$hawser/claims` is not counted, and cannot be erased.
 
 **Stalls**
 
-- Receipts read entries outside their turns, and a payer's lookups are not paced. A retried batch of 1,000 large entries begins again at each try.
+- A false report of a member's room. More than four lost objects of heads. Erasures on shards with millions of streams.
+- `status` once said healthy while a node could not write to the store.

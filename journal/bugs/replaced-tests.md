@@ -1,5 +1,26 @@
 # The tests that the fixes changed
 
+## From `42b89688` on
+
+A model that did not write the change read each of these, and ran none.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Disasters`, on erasures | It forgets only those that one shard's new log lacks, and requires all that keys in force certify. | Stricter, which ends the waiver below. **Looser** in that a needless doubt no longer fails a seed. |
+| `Disasters`, on refusals and old disks | A refusal is judged by the purge's own record, and a member is sound only in its shard's history. | Rightly different |
+| `Recovery`, `Survey` | The seed's operator runs `--accept-loss` for a shard that never began, if `status` says so. Removed nodes are not heard. | **More help**, only where nothing was committed |
+| `GoneIsGone` | Removed nodes are not searched. | **Looser**, by a stated limit |
+| `Purger` | A chain that the store spoilt may be of a lost history. It threw before. | Rightly different |
+| `Erasers`, `OnlyOrderedIsRemoved`, `SpoiltEditionsTest`, the spool's script | More is required. | Stricter |
+| `KeptErasuresTest`, three cases | A real purge, one or two lost bases, and the stream's name | As strict, or stricter |
+| `FreshEvidenceTest`, a misled replica; `OtherPlacesTest` | A set-aside file is required, where none was allowed. The old place must show the move at once. | Rightly different; stricter |
+| `PositionLagsTest` | An upper bound is asked for, where an expected failure wished for a sure lag. A filter must change nothing. | Rightly different; stricter |
+| `PutBackIT`, `PartitionsTest`, `ImporterTest`, `SourceIT`, `outcomes.test.js` | Expected failures became assertions. `SinkIT` is split, with `BadRecordsIT` and `RemadeTopicsIT`, and lost no case. | As strict, or stricter |
+| [The checks of eleven planted bugs](planted-bugs-that-survived.md) | More cases, and tighter bounds | Stricter. Seeds still miss two of those bugs. |
+| The script of a standalone source | It allows the first record before the refusal. | **Looser**, but nothing overtakes |
+| `signup-retry-gets-anothers-key` | It takes a definite 503 too. | It shows less: no retry follows an unknown outcome. |
+| `lag-hides-unpublished-certificate`, `restore-after-forced-removal` | Each lets through the one new refusal of `archive verify`. | As strict |
+
 ## From `6883bccf` on
 
 Five models each read another's changed and removed lines of tests, checkers and planted bugs, and its proofs. They ran almost nothing. One check is still looser: `Disasters`, on erasures under retired keys. Nobody has reread the mended `known/lib/FalsePurge.java`.
