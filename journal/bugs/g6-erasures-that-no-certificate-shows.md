@@ -12,6 +12,7 @@
 - **Rejected.** Making those erasures again unasked. Anyone can forge an uncertified base, and a stream that the copies have passed may have been written or held since.
 - **Tests.** `KeptErasuresTest`, `PutBackOrdersTest.soAreErasures`. Planted as `unproved-erasure-goes-unseen`, `unserved-history-drops-erasures` and `served-history-erases-again`.
 - **What a model tester broke.** One erasure that could not be read ended the search, so a restore past it kept none of the sound ones, and named only ten. Each is now read by itself, and a restore names all (`oneThatCannotBeReadIsADoubtAndHidesNoOther`).
+- **A false refusal.** After a purge that only dropped a history, its missing bases passed for lost ones (`DroppedHistoryTest`). A run of 60 seeds that printed each doubt showed it. The seeds' operator goes on past doubts, so they do not check for false ones.
 - **Cost.** The holder lists the shard's objects and reads every base, while the shard is down. That grows with the archive, and was not timed. A holder that cannot read the store stops the command.
   So does an erasure that was uploaded and never acknowledged.
 - **Left, with an expected failure** (`oneOfWhichTheStoreHasLostEverythingIsMissed`). The store has lost the erasure's chain, and every base and certificate from then on.

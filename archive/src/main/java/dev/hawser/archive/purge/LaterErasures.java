@@ -12,7 +12,9 @@ import dev.hawser.archive.store.StoreException;
 import dev.hawser.directory.topology.Eras;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.crypto.Hash;
+import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.KeptRemoval;
+import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
@@ -89,6 +91,7 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int
         List<Base> tips = new ArrayList<>();
         Set<Hash> covered = new HashSet<>();
         Set<Hash> beforeLost = new HashSet<>();
+        List<ArchiveStatement> lost = new ArrayList<>();
         for (ArchiveStatement each : certified) {
             Base tip = covered.contains(each.base()) ? null : base(each.base());
             if (tip != null) {
@@ -99,33 +102,42 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int
                 covered.add(each.previous());
                 continue;
             }
-            if (beforeLost.add(each.base()) && !wasDropped(each)) {
-                damage.accept("the archive has lost or changed " + objects.baseName(each.base()));
+            if (beforeLost.add(each.base())) {
+                lost.add(each);
             }
             beforeLost.add(each.previous());
         }
+        LogPosition purged = lost.isEmpty() ? null : lastPurged();
+        lost.stream().filter(each -> purged == null || !wasDropped(each, purged))
+                .forEach(each -> damage.accept("the archive has lost or changed " + objects.baseName(each.base())));
         return tips;
     }
 
+    /** The end of the base that the last purge went by. One that only dropped a history shows only in its last record. */
+    private @Nullable LogPosition lastPurged() {
+        return new LastPurge.Search(objects, gate, eras).find().map(LastPurge::end)
+                .or(() -> gate.certificates(objects.shard()).filter(gate::isInForce)
+                        .flatMap(each -> Stream.ofNullable(base(each.statement().base()))).findFirst()
+                        .map(newest -> newest.rulings().purge(PurgeRecord.Stage.GONE)).map(gone -> base(gone.base()))
+                        .map(Base::end))
+                .orElse(null);
+    }
+
     /** A purge leaves the certificates of a history that it drops. They go back past the purge's base, and not through it. */
-    private boolean wasDropped(ArchiveStatement lost) {
-        LastPurge purge = new LastPurge.Search(objects, gate, eras).find().orElse(null);
-        if (purge == null) {
-            return false;
-        }
+    private boolean wasDropped(ArchiveStatement lost, LogPosition purged) {
         ArchiveStatement oldest = lost;
         for (Iterator<ArchiveCertificate> older = gate.certificates(objects.shard(), lost.end().index())
-                .iterator(); oldest.end().index() > purge.end().index() && older.hasNext();) {
+                .iterator(); oldest.end().index() > purged.index() && older.hasNext();) {
             ArchiveStatement next = older.next().statement();
             oldest = next.base().equals(oldest.previous()) ? next : oldest;
         }
-        if (oldest.end().index() <= purge.end().index()) {
-            return !oldest.end().equals(purge.end());
+        if (oldest.end().index() <= purged.index()) {
+            return !oldest.end().equals(purged);
         } else if (oldest.previous().equals(Hash.ZERO)) {
             return true;
         }
         Base before = base(oldest.previous());
-        return before != null && before.end().index() < purge.end().index();
+        return before != null && before.end().index() < purged.index();
     }
 
     /** Null if it is lost or damaged. */
