@@ -23,7 +23,8 @@ A model tester of these fixes found both. Each test was seen to fail without its
   The client guesses it, and a refusal gives the right one. An unknown append is sent again only with the name that it had, so the leader refuses it after a recovery, and any late try with it (`outcomes.test.js`, `ImportAndListTest.anAppendOrABatchThatNamesAnotherHistoryIsRefusedWithTheRightName`).
   A wrong guess costs a round trip. At first a refused batch fell apart into single requests, and a model tester's burst of 60,000 appends mostly failed, so it is now sent again as a batch. That happens until a tenant's first success, and for about half of the new streams of one whose shards are in two histories.
   Asking first was rejected, since it costs that for every new stream. So was the importers' guard, which differs for each shard after a power cut.
-  Below level 5, and until a put-back's command has run, only the token tells. An append whose call is still under way at a recovery goes on in the new history, as one that is called just after it must.
+  Below level 5, and until a put-back's command has run, only the token tells. So it still goes first there if no success is remembered, which `outcomes.test.js` expects ("below level 5, an unknown append goes ahead of the repeats").
+  An append whose call is still under way at a recovery goes on in the new history, as one that is called just after it must.
 - **An exported event of about 1 MiB of indented JSON did not import,** since `data_text` doubled its line. Above 256 KiB the line has `data_spacing` instead, which is half the data's
   size (`ImportAndListTest.aPrintedLineImportsExactlyHoweverLargeOrPaddedItIs`). Longer lines would not have helped HTTPS, and compression would let a small body fill a node's heap.
   A space at either end of a value is kept too.

@@ -385,6 +385,23 @@ test('an unknown append is sent again only in its own history, though no success
   }
 });
 
+// A known bug. The test fails once it is gone.
+test('below level 5, an unknown append goes ahead of the repeats if no success is remembered', async (t) => {
+  // Like such a node, this one takes an append whichever history it names.
+  const { node, tenant } = await scripted(t, [unclear['a 504'], refuses(503, 'disk_full'), saves]);
+  await assert.rejects(tenant.append('s', { id: 'b', data: 2 }), OutcomeUnknownError);
+  // Here a recovery loses a, which an earlier process had stored. No reply to a plain append would show that.
+  await tenant.append('s', EVENT);
+  const sent = node.requests.slice(2).map(({ body }) => JSON.parse(body));
+  assert.deepEqual(
+    sent.map(({ events, expected_version }) => [events[0].id, expected_version]),
+    [
+      ['b', undefined],
+      ['a', undefined],
+    ],
+  );
+});
+
 test('appends learn the history of each shard from a refusal, and share batches by it', async (t) => {
   const node = await standIn(t, cluster, 1, ({ url, body, history, reply }) => {
     const result = (stream) =>
