@@ -9,4 +9,4 @@
   gone on without them. It now asks, as a recovery does, whether the shard has served anybody since (`KeptErasuresTest.soDoesARestore`).
 - **Cost.** A damaged or forked shard's bases are all read once more, as are every shard's with `--era`.
 - **Left.** Erasures that keys in force do not prove are only named, since a thief or a copy of the cluster could otherwise erase streams. That includes those which an earlier restore kept and never archived.
-  Clients refuse the restored cluster until the operator gives them its authority, which leaves time to erase again. A cut of the directory still loses later deletions.
+  Clients refuse the restored cluster until the operator gives them its authority, which leaves time to erase again. A cut of the directory still loses later deletions (`RestoreTest.aTenantThatWasDeletedAfterAGapInTheDirectoryStaysDeleted`, an expected failure).

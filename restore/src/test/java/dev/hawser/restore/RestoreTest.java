@@ -14,14 +14,18 @@ import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.archive.store.FaultyStore.Fault;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.Build;
 import dev.hawser.directory.Directory;
 import dev.hawser.directory.records.Change;
 import dev.hawser.directory.topology.NodeEntry;
 import dev.hawser.protocol.Shards;
+import dev.hawser.protocol.archive.ArchiveLocation;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.log.EventBatch;
 import dev.hawser.storage.StoreSettings;
 import dev.hawser.storage.disk.FileDisk;
+import dev.hawser.testkit.KnownBug;
 import dev.hawser.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -149,6 +153,26 @@ class RestoreTest {
         store.hide(name -> name.contains("/directory/0000000000000004"));
         assertNull(directory().damage());
         assertTrue(finder(true).find(0).damage().contains("needs version 4"));
+    }
+
+    @Test
+    void aTenantThatWasDeletedAfterAGapInTheDirectoryStaysDeleted() {
+        old.raiseLevel(Build.THIRD_LEVEL);
+        old.raiseLevel(Build.FOURTH_LEVEL);
+        old.order(new Change.SetArchive(ArchiveLocation.folder("/archive")));
+        old.order(new Change.CreateTenant("gone", Id128.random(old.random), 1, 0));
+        old.order(new Change.SetFrozen("gone", true));
+        old.order(new Change.Remark("in the gap"));
+        long gap = old.directory.version();
+        old.order(new Change.DeleteTenant("gone"));
+        assertTrue(directory().directory().rules().isDeleted("gone"));
+
+        store.hide(name -> name.contains(folderOf(old.directory) + "/directory/%016x".formatted(gap)));
+        ArchivedDirectory cut = directory();
+        assertTrue(cut.damage().contains("gap after version " + (gap - 1)), cut.damage());
+        Directory restored = restore(cut, 3).directory();
+        KnownBug.shows("the tenant is back",
+                () -> assertTrue(restored.rules().isDeleted("gone"), "the tenant is back"));
     }
 
     @Test
