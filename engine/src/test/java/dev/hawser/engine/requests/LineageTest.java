@@ -13,6 +13,7 @@ import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.TenantSalt;
 import dev.hawser.protocol.quorum.ColdStart;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.testkit.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,16 @@ class LineageTest {
             now = restarted(now, name, 60 + name);
         }
         assertEquals(0, resumesAfter(now, ORIGINAL, 90), "an earlier one may have left the list");
+    }
+
+    /** Without a loss, its reader gets {@code bad_token}. */
+    @Test
+    void aLostHistoryWhoseNamePassesForAColdStartIsStillALoss() {
+        Lineage now = recovered(ORIGINAL, 1234, 40, true);
+        int colliding = restarted(now, 4, 60).name();
+        assertEquals(0, resumesAfter(now, recovered(ORIGINAL, Integer.toUnsignedLong(colliding ^ 2), 5, true), 90));
+        Lineage lost = recovered(ORIGINAL, Integer.toUnsignedLong(colliding), 5, true);
+        KnownBug.shows("but was: <null>", () -> assertEquals(0, resumesAfter(now, lost, 90)));
     }
 
     @Test
