@@ -14,5 +14,7 @@
 - **Cost of that.** With more nodes than replicas, most such positions of a tenant with several shards have only the bound, where some had a true figure. The bound also grows for a live reader, until its filter has left out a long stretch.
 - **Another miss, found by reading.** For a tenant of one shard only the leader looked, and it asked about no shard that a follower held. Now only leaders look, and ask about all that they lack (`oneOfAllTenantsWhoseEventWaitsOnAShardThatOnlyAFollowerHolds`).
 - **What went wrong.** A survey rested a hundred times as long as it had taken, its calls' waits included, so on real nodes the gauge was stale for longer. It now counts only its CPU.
+- **What a tester broke.** Beside 2,400 positions that were up to date, a stuck one did not show in five minutes. Each search read all the saves after its cursor, which used up the survey's share.
+  Searches of one feed now pass what another has found clear (`positionsThatAreUpToDateDoNotEachReadAllTheLaterSaves`). Those with different filters still share nothing.
 - **Rejected for those.** Sending the committed save with its proof, and letting the other shard report the lag in its own gauge. A leader can commit any save to its own shard, so the proof shows nothing, and the gauge needs no key.
   A fix needs the saver's own signature on each save, which HTTPS callers cannot give.

@@ -73,6 +73,22 @@ public final class PositionLags {
 
     private record Save(Id128 position, Store.Head head) {}
 
+    private record Scope(int shard, int history, Cursor.Feed feed) {}
+
+    /** The entries after one index and through another have no event of a feed. */
+    private record Clear(long after, long through) {
+        long skip(long index) {
+            return after <= index ? Math.max(index, through) : index;
+        }
+
+        /** If they do not touch, the later one. Positions that are up to date all search to the log's end. */
+        Clear and(Clear other) {
+            return after <= other.through && other.after <= through
+                    ? new Clear(Math.min(after, other.after), Math.max(through, other.through))
+                    : through > other.through ? this : other;
+        }
+    }
+
     /** How far the search for one save's oldest unread event has come */
     private static final class Search {
         final String tenant;
@@ -113,6 +129,8 @@ public final class PositionLags {
     /** For those whose last survey ran out, the rank of the position with which the next begins. */
     private final Map<Keeper, Integer> resumeAt = new HashMap<>();
     private final Map<Keeper, Window> windows = new HashMap<>();
+    /** What the searches for one tenant's positions on one shard have found, so that each need not read the others' saves. */
+    private final Map<Scope, Clear> cleared = new HashMap<>();
     private int furtherPages;
 
     public PositionLags(ShardsView shards, Store store) {
@@ -148,6 +166,7 @@ public final class PositionLags {
     private void survey(Tenant tenant, int shard, Map<Save, Search> found, BooleanSupplier goesOn,
             DistantLags distant) {
         furtherPages = 0;
+        cleared.clear();
         long mostRead = EntryMeter.bytes() + MOST_BYTES;
         Keeper keeper = new Keeper(tenant.id(), shard);
         int first = Objects.requireNonNullElse(resumeAt.remove(keeper), 0);
@@ -308,7 +327,9 @@ public final class PositionLags {
             search.clearThrough.put(shard.id, kept(history, shard, lineage, keeper, from));
             search.histories.put(shard.id, lineage.name());
         }
-        long after = search.clearThrough.getOrDefault(shard.id, from.after());
+        Scope scope = new Scope(shard.id, lineage.name(), feed);
+        long after = passClear(scope, search, search.clearThrough.getOrDefault(shard.id, from.after()));
+        long began = after;
         long lastRemoval = store.rulings(shard.id).lastRemoval();
         for (int i = 0; after < shard.committed()
                 && (i < PAGE_LIMITS.size() || mayReadFurther(history)); i++) {
@@ -323,9 +344,17 @@ public final class PositionLags {
                     return event.timeMillis();
                 }
             }
-            after = page.through();
-            search.clearThrough.put(shard.id, after);
+            cleared.merge(scope, new Clear(began, page.through()), Clear::and);
+            after = passClear(scope, search, page.through());
         }
         return NOTHING_UNREAD;
+    }
+
+    /** Moves a search to this index, and on past what others have found clear. */
+    private long passClear(Scope scope, Search search, long index) {
+        Clear clear = cleared.get(scope);
+        long through = clear == null ? index : clear.skip(index);
+        search.clearThrough.put(scope.shard, through);
+        return through;
     }
 }

@@ -3,6 +3,7 @@ package dev.hawser.sim.scenarios;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hawser.api.Anchor;
 import dev.hawser.api.Cursor;
@@ -17,6 +18,7 @@ import dev.hawser.protocol.Shards;
 import dev.hawser.sim.world.Call;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.sim.world.Shape;
+import dev.hawser.storage.EntryMeter;
 import dev.hawser.testkit.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -55,6 +57,29 @@ class PositionLagsTest {
             PositionLags lags = s.a.boot().engine().positionLags();
             assertEquals(List.of(0, 1, 1, 1),
                     Stream.generate(() -> lags.survey(() -> true).size()).limit(4).toList());
+        });
+    }
+
+    /** Or they would use up each survey's share, and the next thousand would wait for many surveys. */
+    @Test
+    void positionsThatAreUpToDateDoNotEachReadAllTheLaterSaves() {
+        Stage.play(1, Shape.plain(5, 3, 1), s -> {
+            s.endChecks();
+            Cursor start = Cursor.start(new Cursor.Feed(s.world.cluster().toString(), Stage.TENANT, null), 1);
+            s.commit();
+            for (int i = 0; i < 300; i++) {
+                Cursor end = start.copy();
+                end.moveTo(Cursor.Place.after(0, s.last(s.a).anchor()));
+                s.commit(s.nodes, save(s, Stage.TENANT, "current-" + i, end));
+            }
+            s.commit(s.nodes, save(s, Stage.TENANT, "stopped", start));
+
+            long before = EntryMeter.bytes();
+            assertEquals(1, s.a.boot().engine().positionLags().survey(() -> true).size());
+            long bytes = EntryMeter.bytes() - before;
+            assertTrue(bytes < 2 << 20, bytes + " bytes");
+            s.commit();
+            assertEquals(301, s.a.boot().engine().positionLags().survey(() -> true).size());
         });
     }
 
