@@ -21,7 +21,7 @@
   | The nodes restarted during a move between S3 servers. | The bundle keeps the old server's keys until the move has ended. | `OtherPlacesTest.anS3ServerThatWasLeftIsStillToldWithItsOwnKeys` |
 
   Beside them, `--done` ended the tries for an old place that was still down, and so did a move of an archive with no events yet. The move now stays open until the sign is there, or an operator says `--old-place-gone`.
-  An old store that hangs holds up a node's archiving for 30 s after the move, and after each restart during it.
+  An old store that hangs holds up a node's archiving for 30 s after the move, and after each restart during it. At first a trial took twice that, since the archiver queued behind the command's own try.
 - **What is left, and why no node can mend it.** Whole bundles serve if they are from before `archive set` (`PutBackTest.wholeBundlesFromBeforeThereWasAnArchiveWait`), or if their old place could not be written
   from the move until the nodes were lost (`PutBackTest.andThoughTheOldPlaceWasDownUntilTheyWereLost`). Both are expected failures. In the second, `archive set` has warned.
 
