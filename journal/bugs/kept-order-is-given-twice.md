@@ -5,3 +5,5 @@
 - **Cause.** The fix of late orders gives each order about a tenant's rules an id from that tenant's series. The nodes had already applied the kept order under its own id.
 - **Fix.** An undated order keeps its id.
 - **Test.** `LateCommandsTest`, at level 4.
+- **The same mistake elsewhere.** A restore compared two eras' orders by id alone, so it missed an old cluster that had gone on with such an order. It now compares what they say too
+  (`LaterErasTest.anotherOrderUnderAKnownIdShowsThatTheOldClusterWentOn`).

@@ -72,8 +72,14 @@ public record ArchivedDirectory(Catalog catalog, Directory directory, List<Delta
 
     /** Those that only the other histories have. */
     List<Id128> ordersLeft() {
-        return others.stream().flatMap(other -> other.audit().stream()).map(Outcome::order)
-                .filter(order -> directory.outcome(order) == null).toList();
+        return others.stream().flatMap(other -> other.audit().stream()).filter(line -> lacks(directory, line))
+                .map(Outcome::order).toList();
+    }
+
+    /** Below the fifth level, two histories can give one id to different orders. */
+    static boolean lacks(Directory directory, Outcome line) {
+        Outcome own = directory.outcome(line.order());
+        return own == null || !own.summary().equals(line.summary());
     }
 
     /** Whether its end rests on keys that the operator's own files show as retired, and that it has in force. */

@@ -3,7 +3,6 @@ package dev.hawser.restore;
 import dev.hawser.archive.catalog.Catalog;
 import dev.hawser.archive.catalog.Fetch;
 import dev.hawser.directory.Directory;
-import dev.hawser.directory.records.Outcome;
 import dev.hawser.directory.topology.Era;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.wire.WireReader;
@@ -48,7 +47,7 @@ public record Parting(List<Listing> certificates, List<Id128> ordersLeft) {
         return IntStream.range(0, certificates.size())
                 .anyMatch(shard -> Listing.of(older, shard).hasMoreThan(certificates.get(shard)))
                 || DirectoryBranches.read(older, newest.cluster()).stream()
-                        .flatMap(branch -> branch.whileItHadMembers().audit().stream()).map(Outcome::order)
-                        .anyMatch(order -> newest.outcome(order) == null && !ordersLeft.contains(order));
+                        .flatMap(branch -> branch.whileItHadMembers().audit().stream())
+                        .anyMatch(line -> ArchivedDirectory.lacks(newest, line) && !ordersLeft.contains(line.order()));
     }
 }

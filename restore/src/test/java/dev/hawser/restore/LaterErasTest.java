@@ -11,8 +11,10 @@ import dev.hawser.archive.catalog.StoreGate;
 import dev.hawser.archive.pages.ShardObjects;
 import dev.hawser.archive.purge.PurgeMarks;
 import dev.hawser.archive.store.StoreException;
+import dev.hawser.directory.records.Change;
 import dev.hawser.peer.gate.Proofs;
 import dev.hawser.protocol.archive.Base;
+import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +69,19 @@ class LaterErasTest {
         old.memory.objects().remove(old.volumeOf(first));
         HistoryChoice older = new HistoryChoice(0, List.of(), null);
         assertTrue(new CutFinder(directory(older), Retirements.NONE, older, true, _ -> {}).find(0).isEmptied());
+    }
+
+    /** Below level 5, the orders about a tenant's rules take the same ids in every history. */
+    @Test
+    void anotherOrderUnderAKnownIdShowsThatTheOldClusterWentOn() {
+        Id128 id = new Id128(1, 1);
+        long before = old.directory.version();
+        old.order(id, new Change.Remark("one"));
+        restore(HistoryChoice.NONE);
+        old.putBack(before);
+        old.order(id, new Change.Remark("another"));
+        assertTrue(assertThrows(RestoreException.class, () -> directory(HistoryChoice.NONE)).getMessage()
+                .contains("era 0 has entries"));
     }
 
     @Test

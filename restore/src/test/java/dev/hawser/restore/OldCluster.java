@@ -133,7 +133,7 @@ final class OldCluster {
         order(Id128.random(random), changes);
     }
 
-    private void order(Id128 id, Change... changes) {
+    void order(Id128 id, Change... changes) {
         submit(new SignedCommand(id, "operator", 1, List.of(changes)).sign(cluster, 0, authority));
     }
 
