@@ -6,5 +6,6 @@
 - **Fix.** It asks before each object of a lost history, and stops at a new hold that may cover it.
 - **Test.** `PurgeRecordsTest.aHoldStopsADropThatIsUnderWay`; planted as `drop-asks-for-holds-once`.
 - **Cost.** One listing of the directory's rules for each such object. What a stopped drop leaves may be events without their chain.
+  Those count as any tenant's, so a new hold on any tenant can stop a drop, and keep that shard from being purged until it is released.
 - **Left.** Nothing can call back the one deletion that follows the last question (the same test's expected failure).
   `hold add` could wait for the drop, but no record says that a purge is dropping, or that it has died.

@@ -308,6 +308,8 @@ class PurgeRecordsTest {
             } else {
                 assertDoesNotThrow(allStay);
                 assertTrue(String.valueOf(drop.trouble()).contains("there is a hold"), drop::trouble);
+                assertTrue(String.valueOf(purge(s, Purge.Drops.LOST_HISTORY, STEADILY)).contains("there is a hold"));
+                assertDoesNotThrow(allStay, "the next purge judges what is half deleted");
             }
         });
     }
