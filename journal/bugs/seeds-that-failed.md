@@ -17,4 +17,4 @@ A model traced each on `42b89688`.
 | `--erase --recover` 850428, 850453 on `9598ec33` | Emptied founders and purged entries again | **Open** |
 | `--erase --recover` 850121, 850373, 850884 on `9598ec33` | [A pause made a node give up its directory](pause-rewinds-the-directory.md). | Fixed |
 | `--recover` 940194 on `d6c3b865` | A cursor of a lost history got `bad_token`, and not `lost_in_restore`. Its history's name was the one in 4,096 that passes for a cold start (`Lineage.hasSameRecoveries`). | **Open**, and still a refusal. A longer name needs a new cursor. `LineageTest.aLostHistoryWhoseNamePassesForAColdStartIsStillALoss` is its expected failure. |
-| `--erase --recover` 950214, 950279 on `5e68ea43` | The first is as 930023, but the founders restarted after the seed's last command. The second is emptied founders and purged entries. | **Both still fail.** The other 498 passed. |
+| `--erase --recover` 950214, 950279 on `5e68ea43` | The first is as 930023, but the founders restarted after the seed's last command. The second is emptied founders and purged entries. | **Both still fail.** The other 498 passed. The first's expected failure is `StalledRecoveriesTest.foundersThatWentOnWithoutAPurgeNeedTheOperatorAfterARestart`. |

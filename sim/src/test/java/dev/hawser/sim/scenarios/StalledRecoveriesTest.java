@@ -10,8 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.hawser.admin.ClusterStatus;
 import dev.hawser.api.ErrorCode;
+import dev.hawser.api.Reply;
 import dev.hawser.api.Request;
 import dev.hawser.archive.catalog.Catalog;
+import dev.hawser.archive.purge.Purge;
 import dev.hawser.archive.store.FaultyStore;
 import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
@@ -134,6 +136,38 @@ class StalledRecoveriesTest {
             s.run(5 * SECOND);
             assertNull(heedingTheArchive(s).recover(0));
             assertNotNull(new Salvager(s.world, s.operator).recover(0), "only the archive refuses it");
+        });
+    }
+
+    private static void recoverFromNothing(Stage s, List<Machine> founders) {
+        founders.forEach(Machine::wipe);
+        s.nodes.forEach(Machine::start);
+        s.run(5 * SECOND);
+        assertNotNull(new Salvager(s.world, s.operator).recover(0));
+        s.leader(founders);
+    }
+
+    /** A lost history's first certificate follows their empty log, and the purge has dropped its base. */
+    @Test
+    void foundersThatWentOnWithoutAPurgeNeedTheOperatorAfterARestart() {
+        Archiving.playArchived((s, archivist) -> {
+            List<Machine> founders = List.of(s.a, s.b, s.c);
+            loseAfter(s, () -> {});
+            recoverFromNothing(s, founders);
+            Archiving.archive(s, archivist, 40);
+            new Removing(s).erase(STREAM);
+            assertNull(PurgeRecordsTest.purge(s, Purge.Drops.LOST_HISTORY, (_, _) -> {}));
+            recoverFromNothing(s, founders);
+
+            founders.forEach(Machine::kill);
+            founders.forEach(Machine::start);
+            s.run(30 * SECOND);
+            Reply reply = s.ask(s.a, s.newAppend());
+            KnownBug.shows("waits for the archive's store",
+                    () -> assertFalse(reply instanceof Reply.Failure, reply::toString));
+
+            founders.forEach(founder -> s.operator.goOnWithoutArchive(founder.boot()));
+            s.commit(founders, s.newAppend());
         });
     }
 }
