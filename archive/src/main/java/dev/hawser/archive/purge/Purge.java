@@ -78,6 +78,8 @@ public final class Purge {
     private final ObjectStore store;
     private final Shredder shredder;
     private final Drops drops;
+    /** Whether it may go on without a lost table of the index, where nothing is held. */
+    private final boolean givesUpTables;
     private final long id;
     private final NavigableMap<Integer, String> nodesLeft = new TreeMap<>();
     private final NavigableMap<Integer, String> problems = new ConcurrentSkipListMap<>();
@@ -96,11 +98,12 @@ public final class Purge {
     private final AtomicLong deleted = new AtomicLong();
 
     /** No other run may have the same id. */
-    public Purge(PurgeSite site, ObjectStore store, Shredder shredder, Drops drops, long id) {
+    public Purge(PurgeSite site, ObjectStore store, Shredder shredder, Drops drops, boolean givesUpTables, long id) {
         this.site = site;
         this.store = store;
         this.shredder = shredder;
         this.drops = drops;
+        this.givesUpTables = givesUpTables;
         this.id = id;
     }
 
@@ -241,7 +244,7 @@ public final class Purge {
             }
             if (swept > 0 || doubtful.contains(shard) || !plan.strays.mayBeLostHistory()) {
                 requireConsent(plan.strays, newest, shard);
-                plan.requireNothingToRepair(!nodesLeft.isEmpty(), drops != Drops.NOTHING);
+                plan.requireNothingToRepair(!nodesLeft.isEmpty(), givesUpTables && !hasHold(newest, shard));
                 commit(start, shard, plan.begun(start.place));
                 plans.put(shard, plan);
             }
@@ -303,6 +306,10 @@ public final class Purge {
                     ? "--drop-lost-history deletes them"
                     : "they must stay while there is a hold on tenant " + String.join(", ", held)));
         }
+    }
+
+    private static boolean hasHold(PurgeSite.Archived archived, int shard) {
+        return base(archived, shard).rulings().all().stream().anyMatch(each -> each.ruling() instanceof Hold);
     }
 
     private static Predicate<Id128> isUnknown(Directory directory) {

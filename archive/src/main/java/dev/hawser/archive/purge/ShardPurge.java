@@ -171,7 +171,8 @@ public final class ShardPurge {
                         return table;
                     }), damage -> {
                         throw notYet(damage, "Put it back; or delete what is left of it, and read the shard's feed,"
-                                + " so that a node makes it again. If none can, --drop-lost-history goes on without it");
+                                + " so that a node makes it again. If none can, --give-up-lost-tables goes on without it,"
+                                + " unless the shard has a hold");
                     }));
         }
 

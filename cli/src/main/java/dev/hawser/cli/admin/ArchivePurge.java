@@ -61,11 +61,14 @@ public final class ArchivePurge extends AdminCommand {
     @Option(names = "--timeout", paramLabel = "SECONDS", defaultValue = "3600", description = "Stop after waiting this long for any one step of the nodes (default: ${DEFAULT-VALUE}). Their work goes on.")
     private int seconds;
 
-    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up, and the events of lost tenants. They cannot be purged in part, so this is refused while a tenant in them has a hold. It also goes on without a lost table of the index.")
+    @Option(names = "--drop-lost-history", description = "Also delete, for every tenant, the volumes that a recovery or a restore gave up, and the events of lost tenants. They cannot be purged in part, so this is refused while a tenant in them has a hold.")
     private boolean dropsLostHistory;
 
     @Option(names = "--end-lost-holds", description = "With --drop-lost-history: also end the holds of a tenant that a recovery lost, and that was created again. This takes the authority file.")
     private boolean endsLostHolds;
+
+    @Option(names = "--give-up-lost-tables", description = "Go on without a lost table of the index that no node can make again, on shards with no hold. The events that it finds stay unreadable.")
+    private boolean givesUpLostTables;
 
     @Mixin
     private StoreOptions stores = new StoreOptions();
@@ -95,7 +98,7 @@ public final class ArchivePurge extends AdminCommand {
         try (ObjectStore store = stores.open(location, cluster)) {
             Shredder shredder = stores.shredder(location, cluster);
             report(new Purge(new Site(admin, status.level(), location, store, shredder), store, shredder,
-                    drops,
+                    drops, givesUpLostTables,
                     RANDOM.nextLong()).run(status.topology().shards().boxed().collect(Collectors.toSet())));
         }
     }

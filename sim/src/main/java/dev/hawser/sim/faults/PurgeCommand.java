@@ -77,11 +77,15 @@ public final class PurgeCommand implements PurgeSite {
     }
 
     public PurgeCommand(World world, Purge.Drops drops, Pace pace, Runnable ended) {
+        this(world, drops, false, pace, ended);
+    }
+
+    public PurgeCommand(World world, Purge.Drops drops, boolean givesUpTables, Pace pace, Runnable ended) {
         this.world = world;
         this.pace = pace;
         strand = new Strand(world.scheduler);
         PacedStore store = new PacedStore();
-        Purge purge = new Purge(this, store, store, drops, world.dice.nextLong());
+        Purge purge = new Purge(this, store, store, drops, givesUpTables, world.dice.nextLong());
         strand.start(() -> {
             try {
                 Purge.Result result = purge

@@ -15,10 +15,13 @@ import dev.hawser.api.Event;
 import dev.hawser.api.Request;
 import dev.hawser.archive.purge.Purge;
 import dev.hawser.directory.Build;
+import dev.hawser.directory.records.Change;
 import dev.hawser.engine.archive.Archiver;
 import dev.hawser.protocol.archive.Base;
 import dev.hawser.protocol.archive.ObjectId;
 import dev.hawser.protocol.archive.Table;
+import dev.hawser.protocol.ids.Id128;
+import dev.hawser.sim.faults.PurgeCommand;
 import dev.hawser.sim.world.Machine;
 import dev.hawser.testkit.KnownBug;
 import java.util.ArrayList;
@@ -28,7 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** No node can make a purged volume again, so the loss of its tables must not stop the next ones. */
 class DamageAfterPurgeTest {
@@ -121,12 +124,16 @@ class DamageAfterPurgeTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"NOTHING", "LOST_HISTORY"})
-    void butItDoesIfThatCannotBeMadeOrIsGivenUp(Purge.Drops drops) {
+    @CsvSource({"true,false,false,true", "false,true,false,true", "false,false,false,false", "false,true,true,false"})
+    void butItDoesIfThatCannotBeMadeOrIsGivenUp(boolean losesChain, boolean givesUp, boolean isHeld, boolean begins) {
         Archiving.play(s -> {
             IntStream.range(0, 3).forEach(_ -> Archiving.trimAll(s, 40));
             new Removing(s).erase("other");
-            PurgeRecordsTest.purge(s, drops, (_, step) -> {
+            if (isHeld) {
+                assertNull(new Removing(s).order(new Change.PlaceHold(Stage.TENANT, new Id128(1, 1), "")));
+                s.run(3 * SECOND);
+            }
+            PurgeCommand purge = new PurgeCommand(s.world, Purge.Drops.LOST_HISTORY, givesUp, (_, step) -> {
                 if (step.equals("settle")) {
                     List<Table> tables = s.a.boot().store().trims().base(0).base().index();
                     s.assume(tables.size() > 1);
@@ -134,12 +141,13 @@ class DamageAfterPurgeTest {
                     s.endChecks();
                     s.endsDown();
                     Archiving.objects(s).remove(objects(s).name(table));
-                    if (drops == Purge.Drops.NOTHING) {
+                    if (losesChain) {
                         Archiving.objects(s).remove(objects(s).name(new ObjectId(table.attempt(), 0)));
                     }
                 }
-            });
-            assertTrue(PurgeRecordsTest.progress(s).begun() > 0);
+            }, () -> {});
+            s.within(300 * SECOND, "the purge ends", purge::hasEnded);
+            assertEquals(begins, PurgeRecordsTest.progress(s).begun() > 0, purge.trouble());
         });
     }
 
