@@ -45,7 +45,10 @@ public record ErasuresPastCut(int shard, List<KeptRemoval> kept, String unkept) 
         LaterErasures.Found found = isBelieved
                 ? Fetch.unlessDamaged(() -> Fetch.patiently(() -> later.after(chosen)), damage::add)
                 : null;
-        List<KeptRemoval> kept = found == null ? List.of() : found.removals();
+        // Another branch may have had other retentions and holds.
+        List<KeptRemoval> kept = found == null
+                ? List.of()
+                : found.removals().stream().filter(each -> each.isErasure() || cut.forks().isEmpty()).toList();
         String unkept = Fetch.unlessDamaged(() -> Fetch.patiently(() -> new UnkeptErasures(later, chosen,
                 new Copy(cut, certificates, archived.directory())).find(kept)), damage::add);
         return new ErasuresPastCut(cut.shard(), kept,

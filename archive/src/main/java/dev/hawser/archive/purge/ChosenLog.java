@@ -24,8 +24,17 @@ public record ChosenLog(RecoveryRecord history, long commit, long last, long ser
      * have made the erasures that it was to keep.
      */
     boolean hasGoneOnWithout(RecoveryRecord other) {
-        return history.replaces(other.id()) && history.forks().stream().filter(fork -> !other.forks().contains(fork))
-                .limit(1).allMatch(fork -> fork.from().index() < served);
+        return history.replaces(other.id()) && hasServedApartFrom(other);
+    }
+
+    /** The same doubt, where neither recovery names the other, so that nothing shows which came later. */
+    boolean mayHaveGoneOnWithout(RecoveryRecord other) {
+        return !other.id().equals(history.id()) && !other.replaces(history.id()) && hasServedApartFrom(other);
+    }
+
+    private boolean hasServedApartFrom(RecoveryRecord other) {
+        return history.forks().stream().filter(fork -> !other.forks().contains(fork)).limit(1)
+                .allMatch(fork -> fork.from().index() < served);
     }
 
     /** The last entry that it can share with every history of its own past whose erasures count. */

@@ -56,7 +56,7 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int
         List<String> damage = new ArrayList<>();
         Set<KeptRemoval> found = new LinkedHashSet<>();
         for (Base tip : tips(certifiedAfter(shared, damage::add), damage::add)) {
-            if (!copy.hasGoneOnWithout(tip.history())) {
+            if (!copy.hasGoneOnWithout(tip.history()) && !copy.mayHaveGoneOnWithout(tip.history())) {
                 long both = Math.min(copy.commit(), copy.history().sharesThrough(tip.history()));
                 erasures(tip, both, damage::add).stream().map(KeptRemoval::erasure).forEach(found::add);
                 Stream.ofNullable(Fetch.unlessDamaged(() -> expiries(tip, both, copy.last()), damage::add))

@@ -32,6 +32,8 @@ import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
+import dev.hawser.restore.ArchivedDirectory;
+import dev.hawser.restore.Cut;
 import dev.hawser.restore.CutFinder;
 import dev.hawser.restore.EraChoice;
 import dev.hawser.restore.HistoryChoice;
@@ -370,10 +372,7 @@ class KeptErasuresTest {
             r.erase(STREAM);
             putBack.run();
             Catalog catalog = new Catalog(s.world.archive, 0);
-            Salvager listless = new Salvager(s.world, s.operator, true, List.of());
-            assertNotNull(listless.recover(0, listless.inReach(), List.of(),
-                    record -> catalog.put(record, s.world.dice), _ -> true));
-            s.run(5 * SECOND);
+            recoverUnaware(s);
             if (hasServed) {
                 s.commit();
             }
@@ -382,6 +381,54 @@ class KeptErasuresTest {
                     Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
             assertEquals(hasServed ? List.of() : List.of(STREAM), finder.erasuresPast(finder.find(0), List.of(catalog))
                     .kept().stream().map(kept -> kept.removal().name()).toList());
+        });
+    }
+
+    /** Records the recovery in the archive, but as if it had not heard of those before it. */
+    private static RecoveryRecord recoverUnaware(Stage s) {
+        Salvager unaware = new Salvager(s.world, s.operator, true, List.of());
+        RecoveryRecord record = unaware.recover(0, unaware.inReach(), List.of(),
+                signed -> new Catalog(s.world.archive, 0).put(signed, s.world.dice), _ -> true);
+        assertNotNull(record);
+        s.run(5 * SECOND);
+        return record;
+    }
+
+    @Test
+    void oneOfAnUnrelatedRecoveryIsOnlyADoubtOnceTheShardHasServed() {
+        Archiving.playArchived((s, _) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            List<Runnable> again = Stream.of(s.a, s.b, s.c).map(Machine::copyWithBundle).toList();
+            putBack.run();
+            recoverUnaware(s);
+            r.erase(STREAM);
+            again.forEach(Runnable::run);
+            s.nodes.forEach(Machine::start);
+            s.run(5 * SECOND);
+            recoverUnaware(s);
+            s.commit();
+            assertDoubt(s, NAMED);
+        });
+    }
+
+    @Test
+    void aRestoreOfABranchThatWasGivenUpTakesNoExpiryOfTheOther() {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            Archiving.archive(s, archivist, 5);
+            putBack.run();
+            recoverUnaware(s);
+            expire(s, archivist, r);
+            ArchivedDirectory archived = EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE);
+            CutFinder finder = Pattern.compile("[0-9a-f]{16}").matcher(AbandonedArchiveTest.cut(s).forks().getFirst())
+                    .results().map(name -> new CutFinder(archived, Retirements.NONE,
+                            new HistoryChoice(null, List.of(name.group()), null), true, _ -> {}))
+                    .filter(each -> each.find(0).certified().base().history().equals(RecoveryRecord.NONE)).findFirst()
+                    .orElseThrow(() -> new AssertionError(AbandonedArchiveTest.cut(s).forks()));
+            Cut cut = finder.find(0);
+            assertEquals(List.of(), finder.erasuresPast(cut, List.of(new Catalog(s.world.archive, 0))).kept());
         });
     }
 
