@@ -18,25 +18,25 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Loss | new | [A hold cannot call back the one deletion of a drop that is on its way](hold-during-a-drop.md) (`PurgeRecordsTest`). | The rest of the drop stops. |
 | Loss | D15 | The sink drops the identical record of a remade topic that had no claim. A lost claim that no task knows has the replay stored twice (`RemadeTopicsIT`). | [More](d15-sink-drops-records.md) |
 | Gone | G6 | A recovery misses an erasure whose volume and all later bases and certificates are lost†, and an expiry that was not archived (`KeptErasuresTest`). | [A second reader checked the proof](g6-erasures-that-no-certificate-shows.md). |
-| Gone | new | [A restore with a cut](restore-with-a-cut-undoes-an-erasure.md) only names the erasures that keys in force do not prove. A cut of the directory loses later deletions of tenants. | The deletions were not tried. |
+| Gone | new | [A restore with a cut](restore-with-a-cut-undoes-an-erasure.md) only names the erasures that keys in force do not prove. A cut of the directory loses later deletions of tenants (`RestoreTest`). | The deletions were not tried. |
 | Gone | new | [`erasure list` does not see a bucket's old versions](old-version-is-called-gone.md) of objects that were copied back (`LastLookTest`). | A purge does. |
 | Leak | X1 | A node that once held two shards can leave a forged position behind (`PositionLagsTest`). | [More](x1-lag-gauge-tells-stream-names.md) |
 | Wrong | D16 | A source without transactions copies new events between a put-back and its command (`PutBackIT`)†. | [A second reader checked the proof](d16-writers-pass-a-recovery.md). |
-| Wrong | E11 | TypeScript's unknown append, below level 5 or before a put-back's command | [More](e11-typescript-order-and-bytes.md) |
+| Wrong | E11 | TypeScript's unknown append, below level 5 or before a put-back's command (`outcomes.test.js`) | [More](e11-typescript-order-and-bytes.md) |
 | Wrong | E7 | An order's last entry can commit late (`RemovalOrdersTest`)†. | [A second reader checked the proof](e7-order-reported-as-failed-or-absent.md). |
 | Wrong | new | [A recovery stores a refused append](recovery-stores-a-refused-append.md) (`OverruledTailTest`). | The proof† holds where the archive has nothing of the later term. No code was tried for the rest. |
 | Wrong | J21†, J28†, J30†, D16† | [Ignored gaps](j21-http-program-ignores-gaps.md); a bare index (`OldCopiesTest`); [a purged id](j30-another-event-with-a-purged-id.md) (`RemovedAnswersTest`); an HTTPS import that omits `history` | Second readers checked all but J28's. |
 | Wrong | J24, J25, J34, G1† | Only below level 5, or for what level 4 archived (`ShardPurgeTest`) | [A try at J25](j25-swapped-keys-in-a-stub.md) failed an honest store's retries. [The limits](../purge-records.md#limits) |
-| Wrong | new | One lost history in 4,096 gives `bad_token`, and not `lost_in_restore`. An HTTPS import that passes `history` between tenants' keys can get a false 410 after a restart. | [The first](seeds-that-failed.md) needs a new cursor. The second was seen once. Both are refusals. |
+| Wrong | new | One lost history in 4,096 gives `bad_token`, and not `lost_in_restore` (`LineageTest`). An HTTPS import that passes `history` between tenants' keys can get a false 410 after a restart. | [The first](seeds-that-failed.md) needs a new cursor. The second was seen once. Both are refusals. |
 | Security | J43, X2 | A drill that cannot reach the real archive by its first name; the command of `dd38d47e` beside a newer kind of key (`RuleCommandsTest`); only the command checks `--end-lost-holds` | [More](j43-j45-what-the-limits-cover.md) |
 | Stall | D16 | **New with its fix:** a sink with over 100 to 256 shards stops if a task starts beside a restart of all of a shard's members (`WriteMarksTest`). Any idle writer stops after 16 (`FeedsAcrossHistoriesTest`). | The offset's note has no room for each shard. The fix stays, since the old bug was a loss. |
 | Stall | N6 | `frames-in-flight` passed 1 of 3 runs on 15 nodes. | [Every run](n6-frames-in-flight.md) |
 | Stall | N5 | `bench/hour` failed twice, at minutes 26 and 36. | The first cause is mended. [The second is CPU that grows with the archive](../the-hour.md). |
 | Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J72 over HTTPS, J74, J76 to J78, J80 to J83, J97; saves whose ids do not rise, in an outage; a shard that is full of 20,000 rules; a batch of 1,000 large repeats | No code was tried for most. The README names their tests. J54, J56, J58 and J62 would need a format. |
 | Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again (`DamageAfterPurgeTest`). [A lost base](lost-chain-blocks-later-erasures.md) can keep erasures from being gone. | No fix was tried. |
-| Stall | new | Founders that restart before their kept erasures are made need a second recovery. Emptied founders cannot be sent purged entries (`StalledRecoveriesTest`). | [About one seed in 300 of `--erase --recover` fails so](seeds-that-failed.md). The first needs a new message. |
+| Stall | new | Founders that restart before their kept erasures are made need a second recovery. Emptied founders cannot be sent purged entries, and those that went on without a purge wait after a restart (`StalledRecoveriesTest`). | [About one seed in 300 of `--erase --recover` fails so](seeds-that-failed.md). The first needs a new message. |
 | Stall | new | Members whose trims are behind slow all of their leader's shards (`ArchivePaceTest`). Exports can fail beside frequent erasures. | |
-| Checks | Y3, Y4 | Only scripts check the last copies before a removal. No seed fails on a needless doubt of a recovery, or makes the restore that a refusal advises. | |
+| Checks | Y3, Y4 | Only scripts check the last copies before a removal. No seed fails on a needless doubt of a recovery, or makes the restore that a refusal advises. Those of `--erase --recover` set no retention, and only scripts purge cold streams. | |
 
 ## Fixed
 
@@ -65,7 +65,7 @@ Four promises have changed. A page may end at 16 MiB (LM4), `usage` gets 503 unt
 
 - **Testers still find bugs.** The last three with an hour made 25 finds, and three testers of the fixes made nine more, six of them caused by those fixes. Nobody has tested the fixes of those nine but their authors, except for two.
 - **Only read by testers:** the fixes to old manifests, misled logs, swept bases, failed syncs, clocks that jump, and old S3 keys. Nobody sent forged blocks to a real node.
-- **Not seen to fail without their fixes:** some of the second fixes to orders, three new tests of the connectors and TypeScript, the filters' walk, and `archive set`'s wait. A restore that names an earlier restore's erasures has no test.
+- **Not seen to fail without their fixes:** some of the second fixes to orders, five cases of the purge and the upgrade, three new tests of the connectors and TypeScript, the filters' walk, and `archive set`'s wait. A restore that names an earlier restore's erasures has no test.
 - **Scripts** ran mostly without their variants or controls. Four of G4 pass with `hidden`, and two of G2 by a refusal, so they show little.
 - `ReadersTest` has no put-back, and is not fully deterministic. The first purge's rewriting of an index, and the making of lost heads, have run only on small shards.
 - [The second readers](replaced-tests.md) list the checks that are still looser than they were.
@@ -126,13 +126,13 @@ The later fixes were compared in two such sets. In the first, the host kept `ded
 | A read's p99, ms | failed, 4.2, 3.4; then 4.9, 3.1, 2.6 | 6, 4, 12; then 2.9, 3, 2.9 |
 | The nodes' CPU, µs an append | failed, 207, 184; then 264, 195, 191 | 258, 221, 200; then 203, 197, 182 |
 
-One more set compared `2ac0a3da`. The host kept the first run of `66bfdd3c` waiting for cores.
+Two more sets compared `2ac0a3da` and `d328ba8e`. In each, the host kept the first run of `66bfdd3c` waiting for cores.
 
-| | `66bfdd3c` | `2ac0a3da` |
-|---|---|---|
-| An append's p99, ms | 44 (a miss), 12, 12 | 15, 15, 13 |
-| A read's p99, ms | 4, 2.8, 2.7 | 3.1, 3.7, 2.9 |
-| The nodes' CPU, µs an append | 235, 187, 189 | 194, 187, 194 |
+| | `66bfdd3c` | `2ac0a3da` | `66bfdd3c` | `d328ba8e` |
+|---|---|---|---|---|
+| An append's p99, ms | 44 (a miss), 12, 12 | 15, 15, 13 | 73 (a miss), 12, 11 | 12, 13, 13 |
+| A read's p99, ms | 4, 2.8, 2.7 | 3.1, 3.7, 2.9 | 6.3, 2.8, 2.4 | 2.8, 2.9, 3 |
+| The nodes' CPU, µs an append | 235, 187, 189 | 194, 187, 194 | 253, 179, 177 | 181, 183, 193 |
 
 ## Untried leads
 
@@ -143,10 +143,11 @@ Besides these, J106, J108 to J111 and many of the first testers' leads are untri
 - A profile whose key is newer than the copies cannot run a put-back. The search for unkept erasures may outlast its 10 minutes.
 - A drill passes if the real archive is not mounted on the operator's machine, and for about a second at a move's new place.
 - `--without-archive` with the store down can go on from a copy from before a purge. That shard may never archive again.
-- A move between two real S3 servers, or away from one that hangs.
+- A move between two real S3 servers with different keys.
 
 **Purges and orders**
 
+- If a lost history came back only with a move's first copy, and a stopped drop has deleted its bases, the next purge may take the rest for abandoned uploads, even under a hold.
 - A purge's mark whose own base is lost stops the repair of that volume. While no purge is recorded, one forged mark turns off the wait for repairs.
 - Long purges on a timer may overtake each other for ever. `LastLook` may pass a dropped history with higher terms. The first purge at level 5 during a long merge.
 - A lost tenant that is created again under another name keeps its old events, since nothing ties the names.

@@ -2,7 +2,7 @@
 
 ## From `42b89688` on
 
-A model that did not write the change read each of these, and ran none.
+A model that did not write the change read each of these but one, and ran none.
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -19,6 +19,7 @@ A model that did not write the change read each of these, and ran none.
 | [The checks of eleven planted bugs](planted-bugs-that-survived.md) | More cases, and tighter bounds | Stricter. Seeds still miss two of those bugs. |
 | The script of a standalone source | It allows the first record before the refusal. | **Looser**, but nothing overtakes |
 | `signup-retry-gets-anothers-key` | It takes a definite 503 too. | It shows less: no retry follows an unknown outcome. |
+| `PurgeRecordsTest.anOldDiskWritesNothingBack...`; the script of a lost chain | The first passed without its guard, and now fails without it. The second takes the step that the purge now names. | **No second reader** |
 | `lag-hides-unpublished-certificate`, `restore-after-forced-removal` | Each lets through the one new refusal of `archive verify`. | As strict |
 
 ## From `6883bccf` on
