@@ -9,3 +9,6 @@
   Those count as any tenant's, so a new hold on any tenant can stop a drop, and keep that shard from being purged until it is released.
 - **Left.** Nothing can call back the one deletion that follows the last question (the same test's expected failure).
   `hold add` could wait for the drop, but no record says that a purge is dropping, or that it has died.
+- **What the fix broke, and is open.** A model tester of the fixes placed a hold on a tenant with no lost events, just after a drop had deleted a chain. That purge and the next were refused, so another tenant's erased bytes stayed.
+  The same hold before the purge stops nothing. Releasing the hold, purging, and placing it again should get past it, but leaves that tenant unprotected meanwhile.
+  Deleting each volume's chain after its other objects may mend it, and was not tried. `PurgeRecordsTest.oneOnATenantWithNoLostEventsStopsNone` is its expected failure.

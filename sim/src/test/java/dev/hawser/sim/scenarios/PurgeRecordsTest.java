@@ -314,6 +314,37 @@ class PurgeRecordsTest {
         });
     }
 
+    /** The chain that said whose events a volume has is deleted first. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneOnATenantWithNoLostEventsStopsNone(boolean isAfterAChain) {
+        playKeeping((s, archivist) -> {
+            loseAnErasure(s, archivist);
+            Removing removing = new Removing(s);
+            assertNull(removing.order(new Change.CreateTenant("idle", new Id128(1, 3), 1, 0)));
+            AtomicBoolean isPaused = new AtomicBoolean();
+            AtomicBoolean goesOn = new AtomicBoolean();
+            PurgeCommand drop = new PurgeCommand(s.world, Purge.Drops.LOST_HISTORY, (command, step) -> {
+                while ((isAfterAChain ? step.matches("delete " + Archiving.VOLUME) : step.equals("probe"))
+                        && !goesOn.get()) {
+                    isPaused.set(true);
+                    command.sleep(SECOND);
+                }
+            }, () -> {});
+            s.within(120 * SECOND, "it has come so far", isPaused::get);
+            assertNull(removing.order(new Change.PlaceHold("idle", new Id128(1, 2), "")));
+            goesOn.set(true);
+            s.within(120 * SECOND, "it ends", drop::hasEnded);
+
+            Executable theNextEnds = () -> assertNull(purge(s, Purge.Drops.LOST_HISTORY, STEADILY));
+            if (isAfterAChain) {
+                KnownBug.shows("there is a hold", theNextEnds);
+            } else {
+                assertDoesNotThrow(theNextEnds);
+            }
+        });
+    }
+
     @Test
     void alsoIfAMovesFirstCopyHasTakenItAlong() {
         playKeeping((s, archivist) -> {
