@@ -35,6 +35,7 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Stall | N3, N7 | J53 to J62 but for part of J62; J64 to J66, J69, J72 over HTTPS, J74, J76 to J78, J80 to J83, J97; saves whose ids do not rise, in an outage; a shard that is full of 20,000 rules; a batch of 1,000 large repeats | No code was tried for most. The README names their tests. J54, J56, J58 and J62 would need a format. |
 | Stall | new | [A lost index](damage-after-a-purge-ends-archiving.md) or [base](lost-base-blocks-every-purge.md) of a purged volume is never made again (`DamageAfterPurgeTest`). [A lost base](lost-chain-blocks-later-erasures.md) can keep erasures from being gone. | No fix was tried. |
 | Stall | new | Founders that restart before their kept erasures are made need a second recovery. Emptied founders cannot be sent purged entries, and those that went on without a purge wait after a restart (`StalledRecoveriesTest`). | [About one seed in 300 of `--erase --recover` fails so](seeds-that-failed.md). The first needs a new message. |
+| Stall | new | **New with its fix:** [a hold on any tenant can stop a drop half-way](hold-during-a-drop.md), and that shard's purges with it (`PurgeRecordsTest`). | The deleted part no longer shows whose events it had. |
 | Stall | new | Members whose trims are behind slow all of their leader's shards (`ArchivePaceTest`). Exports can fail beside frequent erasures. | |
 | Checks | Y3, Y4 | Only scripts check the last copies before a removal. No seed fails on a needless doubt of a recovery, or makes the restore that a refusal advises. Those of `--erase --recover` set no retention, and only scripts purge cold streams. | |
 

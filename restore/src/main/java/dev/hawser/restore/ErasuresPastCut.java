@@ -15,6 +15,7 @@ import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The erasures that the archive has past a shard's cut, as after damage. The restored shard makes them again, as a recovered one does.
@@ -42,13 +43,13 @@ public record ErasuresPastCut(int shard, List<KeptRemoval> kept, String unkept) 
         // Another cluster's branch, or a thief's, must erase nothing here.
         boolean isBelieved = !cut.hasNamesake() && certificates.knowsNoMoreRetirements();
         List<String> damage = new ArrayList<>();
-        LaterErasures.Found found = isBelieved
-                ? Fetch.unlessDamaged(() -> Fetch.patiently(() -> later.after(chosen)), damage::add)
-                : null;
         // Another branch may have had other retentions and holds.
-        List<KeptRemoval> kept = found == null
-                ? List.of()
-                : found.removals().stream().filter(each -> each.isErasure() || cut.forks().isEmpty()).toList();
+        Predicate<RecoveryRecord> isOwn = history -> cut.forks().isEmpty()
+                || history.id().equals(chosen.history().id());
+        LaterErasures.Found found = isBelieved
+                ? Fetch.unlessDamaged(() -> Fetch.patiently(() -> later.after(chosen, isOwn)), damage::add)
+                : null;
+        List<KeptRemoval> kept = found == null ? List.of() : found.removals();
         String unkept = Fetch.unlessDamaged(() -> Fetch.patiently(() -> new UnkeptErasures(later, chosen,
                 new Copy(cut, certificates, archived.directory())).find(kept)), damage::add);
         return new ErasuresPastCut(cut.shard(), kept,

@@ -18,6 +18,7 @@ import dev.hawser.protocol.log.PurgeRecord;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.ArchiveCertificate;
 import dev.hawser.protocol.quorum.ArchiveStatement;
+import dev.hawser.protocol.quorum.RecoveryRecord;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -49,6 +51,11 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int
 
     /** Of every branch that may have left the copy's log, but for those that it has gone on without. */
     public Found after(ChosenLog copy) {
+        return after(copy, _ -> true);
+    }
+
+    /** The same, with the expiries of only some histories. */
+    public Found after(ChosenLog copy, Predicate<RecoveryRecord> keepsExpiries) {
         // A recovery from an older copy may have a shorter log.
         long shared = gate.recoveries(gate.catalog().recoveries(objects.shard()).stream()).stream()
                 .filter(other -> !copy.hasGoneOnWithout(other)).mapToLong(copy.history()::sharesThrough)
@@ -59,8 +66,10 @@ public record LaterErasures(ShardObjects objects, StoreGate gate, Eras eras, int
             if (!copy.hasGoneOnWithout(tip.history()) && !copy.mayHaveGoneOnWithout(tip.history())) {
                 long both = Math.min(copy.commit(), copy.history().sharesThrough(tip.history()));
                 erasures(tip, both, damage::add).stream().map(KeptRemoval::erasure).forEach(found::add);
-                Stream.ofNullable(Fetch.unlessDamaged(() -> expiries(tip, both, copy.last()), damage::add))
-                        .forEach(found::addAll);
+                if (keepsExpiries.test(tip.history())) {
+                    Stream.ofNullable(Fetch.unlessDamaged(() -> expiries(tip, both, copy.last()), damage::add))
+                            .forEach(found::addAll);
+                }
             }
         }
         return new Found(List.copyOf(found), damage.isEmpty() ? "" : damage.getFirst());

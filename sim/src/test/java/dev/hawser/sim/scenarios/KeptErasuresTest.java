@@ -5,6 +5,7 @@ import static dev.hawser.sim.scenarios.Stage.TENANT;
 import static dev.hawser.sim.scenarios.Stage.assertRefused;
 import static dev.hawser.sim.world.Scheduler.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -30,6 +31,7 @@ import dev.hawser.peer.message.Message;
 import dev.hawser.protocol.Shards;
 import dev.hawser.protocol.ids.Id128;
 import dev.hawser.protocol.ids.LogPosition;
+import dev.hawser.protocol.log.KeptRemoval;
 import dev.hawser.protocol.log.Removal;
 import dev.hawser.protocol.quorum.RecoveryRecord;
 import dev.hawser.restore.ArchivedDirectory;
@@ -429,6 +431,25 @@ class KeptErasuresTest {
                     .orElseThrow(() -> new AssertionError(AbandonedArchiveTest.cut(s).forks()));
             Cut cut = finder.find(0);
             assertEquals(List.of(), finder.erasuresPast(cut, List.of(new Catalog(s.world.archive, 0))).kept());
+        });
+    }
+
+    @Test
+    void butARestoreOfTheLiveBranchTakesItsOwn() {
+        Archiving.playArchived((s, archivist) -> {
+            Removing r = new Removing(s);
+            Runnable putBack = copy(s);
+            Archiving.archive(s, archivist, 5);
+            putBack.run();
+            recoverUnaware(s);
+            Archiving.archive(s, archivist, 5);
+            Cut cut = AbandonedArchiveTest.cut(s);
+            assertFalse(cut.forks().isEmpty());
+            expire(s, archivist, r);
+            CutFinder finder = new CutFinder(EraChoice.read(s.world.archive, s.world.cluster(), HistoryChoice.NONE),
+                    Retirements.NONE, HistoryChoice.NONE, true, _ -> {});
+            assertEquals(List.of(cut.end()), finder.erasuresPast(cut, List.of(new Catalog(s.world.archive, 0))).kept()
+                    .stream().map(KeptRemoval::last).toList());
         });
     }
 
