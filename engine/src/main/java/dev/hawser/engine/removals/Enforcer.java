@@ -129,10 +129,13 @@ public final class Enforcer {
         voidEarlierApprovals(shard);
         duties.looksLeft = Math.min(duties.tenants.size(), TENANTS_PER_SECOND);
         lookAtTenants(shard, duties);
-        if (!duties.busy.contains(TimeMark.class)) {
+        // A mark by a slow clock ages its events once that is set right. Without a stopwatch, expiry cannot wait long.
+        boolean mayBeSlow = stopwatches.hasClockFallenBack(
+                hasStopwatches() ? ClockJumps.LONGEST_FALL_MILLIS : duties.marks.intervalMillis());
+        if (!mayBeSlow && !duties.busy.contains(TimeMark.class)) {
             enact(shard, duties.marks.due(shard), () -> {});
         }
-        if (hasStopwatches() && !duties.busy.contains(Lapse.class) && duties.marks.isStuck(shard)) {
+        if (hasStopwatches() && !duties.busy.contains(Lapse.class) && (mayBeSlow || duties.marks.isStuck(shard))) {
             enact(shard, duties.lapses.due(shard, duties.marks.intervalMillis()), () -> {});
         }
     }

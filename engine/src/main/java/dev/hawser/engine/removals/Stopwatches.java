@@ -50,6 +50,10 @@ public final class Stopwatches {
         return olderThan(ageMillis, shard, loop.platform.wallMillis());
     }
 
+    boolean hasClockFallenBack(long patienceMillis) {
+        return jumps.hasFallenBack(patienceMillis);
+    }
+
     /** The same for an expiry. A clock that has jumped forward counts only once it has stayed so for a small part of the age. */
     long expiredBy(long ageMillis, HostedShard shard) {
         return olderThan(ageMillis, shard,

@@ -115,6 +115,33 @@ class WrongClocksTest {
         });
     }
 
+    @Test
+    void norDoesOneThatPausedNodesWakeTo() {
+        Removing.play((s, r) -> {
+            Ages ages = new Ages(s, r, 640);
+            s.nodes.forEach(node -> node.boot().pause(true));
+            s.run(25 * SECOND);
+            ages.setClocks(DAY_MILLIS);
+            s.nodes.forEach(node -> node.boot().pause(false));
+            ages.pass(15);
+            ages.setClocks(0);
+        });
+    }
+
+    /** The newest mark is older than the clocks are slow, so it does not lie ahead of them. */
+    @Test
+    void norDoesAShortSpellOfSlowClocksOnAQuietShard() {
+        Removing.play((s, r) -> {
+            Ages ages = new Ages(s, r, 40);
+            ages.assertAllExpireWithin(60);
+            ages.setClocks(-45_000);
+            ages.append();
+            ages.pass(6);
+            ages.setClocks(0);
+            ages.assertAllExpireWithin(45);
+        });
+    }
+
     /** To the nodes, that is a suspension or an outage of a day. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
