@@ -14,10 +14,10 @@ A row with no test named has no expected failure yet. A dagger marks a proof tha
 | Loss | D7 | With no archive, an older roster beside nodes added since (`CutOffNodesTest`)† | [A second reader checked the proof](d7-older-roster.md). |
 | Loss | D8, D13 | Whole bundles from before `archive set`†, or from before a move whose old place was down until the nodes were lost† or until a second move (`PutBackTest`). Below level 5, also until every node had restarted. | [The last two need a record](old-place-and-old-era-pass-for-current.md). |
 | Loss | D10 | Late orders below level 5, but for this release's orders about a tenant's rules (`LateOrdersTest`) | [The proof](d10-late-order-ends-a-hold.md) holds for an earlier command, or a wrong clock. |
-| Loss | new | [Most clocks stay fast](fast-clocks-expire-events.md), and events expire early (`WrongClocksTest`)†. | That looks the same as a suspension or an outage. A short jump is guarded. |
+| Loss | new | [Most clocks stay fast](fast-clocks-expire-events.md), and events expire early (`WrongClocksTest`)†. | That looks the same as a suspension or an outage. Short jumps are guarded. Clocks that stay slow for an hour, or are slow as a leader starts, do it too, with no test or proof. |
 | Loss | new | [A hold cannot call back the one deletion of a drop that is on its way](hold-during-a-drop.md) (`PurgeRecordsTest`). | The rest of the drop stops. |
 | Loss | D15 | The sink drops the identical record of a remade topic that had no claim. A lost claim that no task knows has the replay stored twice (`RemadeTopicsIT`). | [More](d15-sink-drops-records.md) |
-| Gone | G6 | A recovery misses an erasure whose volume and all later bases and certificates are lost†, and an expiry that was not archived (`KeptErasuresTest`). | [A second reader checked the proof](g6-erasures-that-no-certificate-shows.md). |
+| Gone | G6 | A recovery misses an erasure whose volume and all later bases and certificates are lost†, and an expiry that was not archived (`KeptErasuresTest`). With no test, also one that reaches into what `--without-archive` copies replaced. | [A second reader checked the proof](g6-erasures-that-no-certificate-shows.md). |
 | Gone | new | [A restore with a cut](restore-with-a-cut-undoes-an-erasure.md) only names the erasures that keys in force do not prove. A cut of the directory loses later deletions of tenants (`RestoreTest`). | The deletions were not tried. |
 | Gone | new | [`erasure list` does not see a bucket's old versions](old-version-is-called-gone.md) of objects that were copied back (`LastLookTest`). | A purge does. |
 | Leak | X1 | A node that once held two shards can leave a forged position behind (`PositionLagsTest`). | [More](x1-lag-gauge-tells-stream-names.md) |
@@ -107,7 +107,7 @@ None was timed, but for the table below.
 | D16 | About 8 characters a shard in each of the sink's offsets, and [a stop](#open-worst-first) where they do not fit. Any recovery stops a source without transactions. |
 | E11 | The leader checks each TypeScript append's history, and refuses a wrong guess once. |
 | G6 | A recovery reads every base of a shard while that is down, and refuses beside an erasure that it cannot keep. A restored shard answers 503 until it has made its kept erasures. |
-| Clocks | After a suspension, or when a slow clock is set right, expiry is late by up to a thirty-second of the age, or a day. |
+| Clocks | After a suspension, or when a slow clock is set right, expiry is late by up to a thirty-second of the age, or a day. For an hour after a clock jumps back, downtime adds no age. |
 | Purges | Each reads the new part of the index once, and waits for repairs. A reader of server-sent events that is over 2 s behind reconnects. |
 | N5 | With an archive, a leader takes about 4% of its disk a second at most, or 64 MiB if that is more. While one node cannot use the store, each peer leaves an object of one byte a minute there. |
 
