@@ -57,15 +57,17 @@ Four promises have changed. A page may end at 16 MiB (LM4), `usage` gets 503 unt
 | Check | Build | Outcome |
 |---|---|---|
 | All 268 scripts, once each, with no variants | `42b89688` | 257 were right. Three could not fetch packages in a namespace, two had been given the wrong earlier release, and three needed [a new step](replaced-tests.md#from-42b89688-on): those eight were then right. [One was a bug](burst-outruns-the-pace.md), since fixed. Two of `sites` ran on full cores: one could not start, and `leader-keeps-shards-it-cannot-send` failed 661 appends. |
-| All 480 planted bugs | `42b89688` | [Eleven survived](planted-bugs-that-survived.md), and each is caught now. |
+| 105 of them again, and then 160 others | `ff46fd07`; `97af7c12` | The 105 were right, and 156 of the others, with `leader-keeps-shards-it-cannot-send`. None showed its bug. The rest could not fetch packages or start in time, or never got the order of names that they need. |
+| All 480 planted bugs | `42b89688` | [Eleven survived](planted-bugs-that-survived.md), and each is caught now. On `4d9d685d`, the 37 that are new or changed since were all caught. |
 | 1,000 new seeds in each of ten modes | `9598ec33` | Five of `--erase --recover` stalled, and none broke safety. [Three are fixed](seeds-that-failed.md). |
-| A tester's record against the promises | `42b89688`; `d1e1f500` | 313,284 calls through 98 faults, and 47,369 through 10, with no violation. One run on full cores took over 90 s to recover, which is not traced. |
-| A roll from `66bfdd3c` under load, with an archive | `42b89688`; after `9598ec33` | Six runs passed, beside purges, moves and kills, on a folder and on SeaweedFS, and back. |
+| 1,000 more of `--erase --recover`, and of `--recover` | `4d9d685d` | Four failed, and **none is traced.** 860101 and 860288 stall, and so does `--recover` 860957. 860235 gets `bad_token` for a lost cursor, as in the open row. |
+| A tester's record against the promises | `42b89688`; `d1e1f500`; `1037e576`; `0f47f840` | 313,284 calls through 98 faults, and three shorter runs, with no violation. One run on full cores took over 90 s to recover, and another stalled for 37 s beside a freeze and three kills. Neither is traced. |
+| A roll from `66bfdd3c` under load, with an archive | `42b89688` to `0f47f840` | Eight runs passed, beside purges, moves and kills, on a folder and on SeaweedFS, and back. |
 
 ## Gaps in the checks
 
-- **Testers still find bugs.** The last three with an hour made 25 finds, and three testers of the fixes made nine more, six of them caused by those fixes. Nobody has tested the fixes of those nine but their authors, except for two.
-- **Only read by testers:** the fixes to old manifests, misled logs, swept bases, failed syncs, clocks that jump, and old S3 keys. Nobody sent forged blocks to a real node.
+- **Testers still find bugs.** The last three with an hour made 25 finds, and four testers of the fixes made 13 more, eight of them caused by those fixes. No tester has run the last fix to clocks (`41f27840`), or the last to the sink, TypeScript and the lag gauge.
+- **Only read by testers:** the fixes to old manifests, misled logs, swept bases, failed syncs, lost tables and old S3 keys. Nobody sent forged blocks to a real node.
 - **Not seen to fail without their fixes:** some of the second fixes to orders, five cases of the purge and the upgrade, three new tests of the connectors and TypeScript, the filters' walk, and `archive set`'s wait. A restore that names an earlier restore's erasures has no test.
 - **Scripts** ran mostly without their variants or controls. Four of G4 pass with `hidden`, and two of G2 by a refusal, so they show little.
 - `ReadersTest` has no put-back, and is not fully deterministic. The first purge's rewriting of an index, and the making of lost heads, have run only on small shards.
@@ -144,11 +146,13 @@ Besides these, J106, J108 to J111 and many of the first testers' leads are untri
 - A profile whose key is newer than the copies cannot run a put-back. The search for unkept erasures may outlast its 10 minutes.
 - A drill passes if the real archive is not mounted on the operator's machine, and for about a second at a move's new place.
 - `--without-archive` with the store down can go on from a copy from before a purge. That shard may never archive again.
-- A move between two real S3 servers with different keys.
+- A move between two real S3 servers with different keys. A second restore of an idle shard may believe erasures of retired keys that the first refused.
+- An earlier build's record of a restore lists orders by id only, so the old cluster may be taken to have gone on.
 
 **Purges and orders**
 
 - If a lost history came back only with a move's first copy, and a stopped drop has deleted its bases, the next purge may take the rest for abandoned uploads, even under a hold.
+- A drop lists every tenant's rules before each object, which may be very slow with 40,000. A file server's read-only `.snapshot` folder may stop every purge.
 - A purge's mark whose own base is lost stops the repair of that volume. While no purge is recorded, one forged mark turns off the wait for repairs.
 - Long purges on a timer may overtake each other for ever. `LastLook` may pass a dropped history with higher terms. The first purge at level 5 during a long merge.
 - A lost tenant that is created again under another name keeps its old events, since nothing ties the names.
